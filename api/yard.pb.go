@@ -2663,7 +2663,9 @@ type BuildImageRequest struct {
 	// What RUN may reach; open by default. The image's own network is closed.
 	Network *Network `protobuf:"bytes,6,opt,name=network,proto3" json:"network,omitempty"`
 	// The next piece of an uncompressed tar of the build context.
-	Tar           []byte `protobuf:"bytes,7,opt,name=tar,proto3" json:"tar,omitempty"`
+	Tar []byte `protobuf:"bytes,7,opt,name=tar,proto3" json:"tar,omitempty"`
+	// In place of a Dockerfile that is not UTF-8, as one with a comment in Latin-1.
+	RawDockerfile []byte `protobuf:"bytes,60,opt,name=raw_dockerfile,json=rawDockerfile,proto3" json:"raw_dockerfile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2743,6 +2745,13 @@ func (x *BuildImageRequest) GetNetwork() *Network {
 func (x *BuildImageRequest) GetTar() []byte {
 	if x != nil {
 		return x.Tar
+	}
+	return nil
+}
+
+func (x *BuildImageRequest) GetRawDockerfile() []byte {
+	if x != nil {
+		return x.RawDockerfile
 	}
 	return nil
 }
@@ -6326,7 +6335,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
 	"\x03tar\x18\x03 \x01(\fR\x03tar\x12\x18\n" +
-	"\astacked\x18< \x01(\bR\astacked\"\xb3\x02\n" +
+	"\astacked\x18< \x01(\bR\astacked\"\xda\x02\n" +
 	"\x11BuildImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -6336,7 +6345,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\tR\x06target\x12\x19\n" +
 	"\bno_cache\x18\x05 \x01(\bR\anoCache\x12.\n" +
 	"\anetwork\x18\x06 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12\x10\n" +
-	"\x03tar\x18\a \x01(\fR\x03tar\x1a7\n" +
+	"\x03tar\x18\a \x01(\fR\x03tar\x12%\n" +
+	"\x0eraw_dockerfile\x18< \x01(\fR\rrawDockerfile\x1a7\n" +
 	"\tArgsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"X\n" +

@@ -37,6 +37,7 @@ The cgroup alone is wrong after a fork: inherited pages lie in the family's shar
 The last row is the test's; the others are worked out. An exact count stops the sandbox, which cannot be done while the reader waits in FUSE.
 A program that maps far more than it uses, as a JVM does, has the inherited pages that it rewrites counted twice. A wrong guess: `AbsentBytes` looked usable as it is, but it grows with every offload. So only its value at the restore counts.
 
+A read of `/proc/meminfo` took 0.6 ms on a very busy machine. A start makes two more mounts and three more lookups in that server, which was not timed.
 `sysinfo` is answered on the thread that hears all sandboxes, and every bash calls it. It reads two or three counters of the cgroup, and visits no process.
 
 ## Load

@@ -14,7 +14,12 @@ So times were lost, links belonged to root, names had to be UTF-8, an image with
 
 A host of level 1 has neither call. `upload` is then `Incompatible`. A build falls back on the image's `tar`, since an old SDK reaches a new gateway's builder in the middle of an upgrade.
 
-FIGURES
+| 3,000 files of 500 bytes, three runs on four cores of a very busy machine | s |
+|---|---|
+| One `tar` on a command's stdin | 0.51 to 0.94 |
+| `upload` | 0.56 to 0.75 |
+| `forkyard cp` | 0.33 to 0.63 |
+| `forkyard cp` before, on the same host | 2.5 to 3.1 |
 
 ## Whose link is it
 `/bin` must be followed, and `/tests/expected` must not.

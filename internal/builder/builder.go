@@ -311,6 +311,9 @@ func (b *Builder) lock(ctx context.Context, key string) (unlock func(), err erro
 func Exec(ctx context.Context, box *client.Sandbox, req *api.ExecRequest, log io.Writer) error {
 	req = proto.CloneOf(req)
 	req.Unlogged = true // its output may show a build argument, which the image must not keep
+	if _, err := proto.Marshal(req); err != nil {
+		return invalid("a command and its variables must be UTF-8")
+	}
 	result, err := box.Exec(ctx, req, client.Output{Stdout: log, Stderr: log})
 	if api.Uninterrupted(err) != nil {
 		return err

@@ -92,8 +92,9 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 	if kind := api.KindOf(err); err != nil && kind != api.NotFound && kind != api.Invalid {
 		return err
 	}
+	top := "."
 	if info.GetMode()&syscall.S_IFMT == syscall.S_IFDIR || strings.HasSuffix(to, "/") {
-		to = path.Join(to, path.Join("/", filepath.Base(from))) // ".." goes inside it, as "." does
+		top = path.Join(top, path.Join("/", filepath.Base(from))) // ".." goes inside it, as "." does
 	}
 	if from, err = filepath.EvalSymlinks(from); err != nil {
 		return err
@@ -104,17 +105,17 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 				return err
 			}
 			below, _ := filepath.Rel(from, local)
-			return c.addLocal(add, below, local, info)
+			return c.addLocal(add, path.Join(top, below), local, info, below == ".")
 		})
 	})
 }
 
-func (c *copier) addLocal(add client.AddFunc, name, local string, info fs.FileInfo) (err error) {
+func (c *copier) addLocal(add client.AddFunc, name, local string, info fs.FileInfo, isTop bool) (err error) {
 	h := &tar.Header{Name: name, Mode: int64(info.Sys().(*syscall.Stat_t).Mode & 0o7777), ModTime: info.ModTime()}
 	var content io.Reader
 	switch {
 	case info.IsDir():
-		if h.Typeflag = tar.TypeDir; name == "." {
+		if h.Typeflag = tar.TypeDir; isTop {
 			h.Mode = 0o755 // which changes no destination that exists
 		}
 	case info.Mode()&fs.ModeSymlink != 0:
@@ -136,7 +137,7 @@ func (c *copier) addLocal(add client.AddFunc, name, local string, info fs.FileIn
 			}
 			h.Size, content = int64(len(data)), bytes.NewReader(data)
 		}
-	case name == ".":
+	case isTop:
 		return errSpecial(local)
 	default:
 		return nil

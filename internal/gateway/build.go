@@ -22,8 +22,9 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 	if err := cmp.Or(checkImageName(req.Name), checkNetwork(req.Network)); err != nil {
 		return nil, err
 	}
+	dockerfile := cmp.Or(string(req.RawDockerfile), req.Dockerfile)
 	archive := &contextReader{in: in, unread: req.Tar}
-	files, err := builder.ContextFromTar(archive, req.Dockerfile)
+	files, err := builder.ContextFromTar(archive, dockerfile)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +36,7 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 
 	log := &logTail{}
 	layer, err := g.builder.Build(ctx, builder.Request{
-		Dockerfile: req.Dockerfile, Context: files, Args: req.Args, Target: req.Target,
+		Dockerfile: dockerfile, Context: files, Args: req.Args, Target: req.Target,
 		NoCache: req.NoCache, Network: req.Network, Log: log,
 	})
 	if err != nil {

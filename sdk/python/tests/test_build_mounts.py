@@ -5,6 +5,8 @@ import tarfile
 
 import pytest
 
+from forkyard import Invalid
+
 
 @pytest.fixture
 async def built(yard, labels, tmp_path):
@@ -52,3 +54,11 @@ async def test_a_copy_needs_no_tar_on_either_side(built, yard, labels, tmp_path_
     dockerfile = f"FROM base\nRUN rm /usr/bin/tar\nCOPY --from={name} /tool /bin/\nCOPY --from={name} / /all"
     assert await built(dockerfile, "cat /usr/bin/tool /all/tool; stat -c %a /bin/tool") == ["tool", "tool", "755"]
     await yard.delete_image(name)
+
+
+async def test_only_a_dockerfiles_commands_must_be_utf_8(built, tmp_path):
+    (tmp_path / "Dockerfile").write_bytes(b"FROM base\n# caf\xe9\nRUN echo built >/out\n")
+    assert await built(None, "cat /out") == ["built"]
+    (tmp_path / "Dockerfile").write_bytes(b"FROM base\nRUN echo caf\xe9\n")
+    with pytest.raises(Invalid, match=r"line 2: .*UTF-8"):
+        await built(None, "true")

@@ -183,7 +183,7 @@ class Trial:
     async def _build(self, task: str, no_cache: bool) -> tuple[str, str]:
         """Returns the image's name, and what identifies its content."""
         c = self.container
-        text = c.dockerfile.read_bytes().decode() if c.dockerfile else f"FROM {c.image}"
+        text = _wire.path_text(c.dockerfile.read_bytes()) if c.dockerfile else f"FROM {c.image}"
         files = await asyncio.to_thread(_describe_files, c.context)
         name = f"task/{re.sub(r'[^A-Za-z0-9_.-]', '-', task)[:100]}:{_digest(text, files, c.args, c.target)}"
         image = await self.yard.build_image(

@@ -51,7 +51,7 @@ def path_bytes(path: str) -> bytes:
     try:
         return path.encode(errors="surrogateescape")
     except UnicodeEncodeError as error:
-        raise errors.Invalid(f"{path!r} is not a path: {error}") from error
+        raise errors.Invalid(f"{path!r:.200} is neither text nor bytes: {error}") from error
 
 
 def path_text(path: bytes) -> str:
@@ -59,10 +59,10 @@ def path_text(path: bytes) -> str:
 
 
 def paths(**fields: str) -> Message:
-    """Returns the fields of a request for those paths. One that is not UTF-8 goes as bytes."""
+    """Returns the fields of a request for those paths, or a Dockerfile. One that is not UTF-8 goes as bytes."""
     message = {}
     for name, path in fields.items():
-        if any("\ud800" <= letter <= "\udfff" for letter in path):
+        if re.search("[\ud800-\udfff]", path):
             name, path = f"raw{name.title()}", encode(path_bytes(path))
         message[name] = path
     return message

@@ -219,8 +219,9 @@ class AsyncClient(Uncopied):
             network: What RUN may reach. It is open by default.
         """
         if dockerfile is None:
-            dockerfile = (await asyncio.to_thread(Path(context or ".", "Dockerfile").read_bytes)).decode()
-        first = present(name=name, dockerfile=dockerfile, args=dict(args or {}), target=target, network=egress(network))
+            dockerfile = _wire.path_text(await asyncio.to_thread(Path(context or ".", "Dockerfile").read_bytes))
+        first = present(name=name, args=dict(args or {}), target=target, network=egress(network))
+        first |= _wire.paths(dockerfile=dockerfile)
         with await asyncio.to_thread(_copy.archive, context) as file:
             file.seek(0)
             return await self._send_tar("Yard/BuildImage", first | {"noCache": no_cache}, file)

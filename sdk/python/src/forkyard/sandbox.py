@@ -206,11 +206,10 @@ class AsyncSandbox(Uncopied):
         if mode == 0:
             raise Invalid("a file cannot be written with mode 0; use chmod")
         data = data.encode() if isinstance(data, str) else data
+        fields = paths(path=path) | {"mode": mode, "user": user}
         for offset in range(0, len(data) or 1, _WRITE_SIZE):
             piece = _wire.encode(data[offset : offset + _WRITE_SIZE])
-            await self._call(
-                "Guest/WriteFile", data=piece, offset=offset, keep=offset > 0, mode=mode, user=user, **paths(path=path)
-            )
+            await self._call("Guest/WriteFile", data=piece, offset=offset, keep=offset > 0, **fields)
 
     async def stat(self, path: str) -> FileInfo:
         """Describes a path, without following a link."""
@@ -218,10 +217,8 @@ class AsyncSandbox(Uncopied):
 
     async def listdir(self, path: str) -> list[FileInfo]:
         """Describes what is in a directory. Names that are not UTF-8 are as in the `os` module, and can be read."""
-        return [
-            _wire.file_info(entry)
-            for entry in (await self._call("Guest/ListDir", **paths(path=path))).get("entries", ())
-        ]
+        listing = await self._call("Guest/ListDir", **paths(path=path))
+        return [_wire.file_info(entry) for entry in listing.get("entries", ())]
 
     async def mkdir(self, path: str) -> None:
         """Creates a directory, and its parents as needed."""
