@@ -38,7 +38,8 @@ The last row is the test's; the others are worked out. An exact count stops the 
 A program that maps far more than it uses, as a JVM does, has the inherited pages that it rewrites counted twice. A wrong guess: `AbsentBytes` looked usable as it is, but it grows with every offload. So only its value at the restore counts.
 
 A read of `/proc/meminfo` took 0.6 ms on a very busy machine. A start makes two more mounts and three more lookups in that server, which was not timed.
-`sysinfo` is answered on the thread that hears all sandboxes, and every bash calls it. It reads two or three counters of the cgroup, and visits no process.
+`sysinfo` is answered on the thread that hears all sandboxes, and every bash calls it. It reads a few counters of the cgroup, and visits no process.
+A read of a file visits at most 256 processes or threads. Pacing larger visits was tried first, but a sandbox could then make itself wait for us.
 
 ## Load
 The kernel keeps no load for a cgroup. lxcfs samples every thread every five seconds, which 750 sandboxes a host cannot afford. The averages here are of CPU time, brought up to date when they are read.

@@ -40,6 +40,8 @@ func (s *stage) mounts(ctx context.Context, c *instructions.RunCommand) (mounts 
 	for _, asked := range instructions.GetMounts(c) {
 		m := mount{Target: s.absolute(asked.Target)}
 		switch {
+		case m.Target == sharedMemoryDir && (asked.Type == instructions.MountTypeCache || asked.Type == instructions.MountTypeTmpfs):
+			continue // it is emptied after every step
 		case asked.Type == instructions.MountTypeCache && asked.From == "":
 			m.Cache = fmt.Sprintf("%s/cache-%x", asideDir, sha256.Sum256([]byte(cmp.Or(asked.CacheID, m.Target))))
 			m.Mode, m.UID, m.GID = *cmp.Or(asked.Mode, new(uint64(0o755))), *cmp.Or(asked.UID, new(uint64)), *cmp.Or(asked.GID, new(uint64))

@@ -44,9 +44,13 @@ var fileTests = map[string]func(*testing.T, *yard){
 		check(t, os.WriteFile(secret, []byte("host"), 0o600))
 		b.sh("mkfifo /fifo; ln -s " + outside + " /abs; ln -s ../../../../.." + outside + " /rel; ln -s /proc/self/root" + outside + " /magic")
 		for _, dir := range []string{"/abs", "/rel", "/magic", "/../.." + outside} {
+			want := api.NotFound
+			if dir == "/magic" { // which leads into /proc
+				want = api.Invalid
+			}
 			_, err := b.read(dir + "/secret")
-			wantKind(t, err, api.NotFound)
-			wantKind(t, b.Remove(ctx, &api.PathRequest{Path: dir + "/secret"}), api.NotFound)
+			wantKind(t, err, want)
+			wantKind(t, b.Remove(ctx, &api.PathRequest{Path: dir + "/secret"}), want)
 		}
 		for _, dir := range []string{"/abs", "/rel", "/magic", "/../.." + outside} {
 			_ = b.WriteFile(ctx, &api.WriteFileRequest{Path: dir + "/secret", Data: []byte("guest")})

@@ -37,15 +37,9 @@ type gauge struct {
 	total uint64 // of memory
 	run   *run   // set by watch
 
-	// kept is the part of inherited that the processes may still have.
-	kept atomic.Uint64
-
-	visiting sync.Mutex
 	// inherited is the memory that the processes were restored with, and that their cgroup is not charged for.
-	inherited uint64
-	// tasks is the end of /proc/loadavg.
-	tasks           string
-	keptAt, tasksAt time.Time
+	// kept is the part of that which they may still have.
+	inherited, kept atomic.Uint64
 
 	mu sync.Mutex
 	// loads are the averages as of loadsAt, when it had used cpuMicros.
@@ -87,11 +81,12 @@ func usageText(file procstat.Usage) []byte {
 
 // noteRestore comes before the programs run.
 func (g *gauge) noteRestore() {
-	g.visiting.Lock()
-	defer g.visiting.Unlock()
-	g.inherited = g.run.processes.AbsentBytes()
-	g.kept.Store(g.inherited)
+	g.inherited.Store(g.run.processes.AbsentBytes())
+	g.kept.Store(g.inherited.Load())
 }
+
+// mostVisited bounds the processes or threads that one read looks at, so that no sandbox can make its own reads slow.
+const mostVisited = 256
 
 // memory returns the bytes in use, without page cache.
 //
@@ -99,29 +94,22 @@ func (g *gauge) noteRestore() {
 // processes cannot hold more than they have mapped for writing.
 func (g *gauge) memory() uint64 {
 	own := g.run.privateBytes() + g.run.memory.OffloadedBytes()
-	g.visiting.Lock()
-	defer g.visiting.Unlock()
-	if g.inherited > 0 && g.isDue(&g.keptAt) {
+	if inherited := g.inherited.Load(); inherited > 0 {
 		mapped := g.run.writableBytes()
-		g.inherited = min(g.inherited, mapped, g.run.processes.AbsentBytes())
-		g.kept.Store(min(g.inherited, mapped-min(mapped, own)))
+		inherited = min(inherited, mapped, g.run.processes.AbsentBytes())
+		g.inherited.Store(inherited)
+		g.kept.Store(min(inherited, mapped-min(mapped, own)))
 	}
 	return min(own+g.kept.Load(), g.total)
 }
 
-// isDue paces the visits to all its threads, so that one with many cannot keep a core of ours busy. It needs visiting.
-func (g *gauge) isDue(last *time.Time) bool {
-	const few, restForEach = 64, 200 * time.Microsecond
-	if threads := g.run.jail.Cgroup().Threads(); threads > few && time.Since(*last) < time.Duration(threads)*restForEach {
-		return false
-	}
-	*last = time.Now()
-	return true
-}
-
 // writableBytes sums the private mappings that its processes can write to.
 func (r *run) writableBytes() (bytes uint64) {
-	for _, pid := range r.jail.Cgroup().PIDs() {
+	pids := r.jail.Cgroup().PIDs()
+	if len(pids) > mostVisited {
+		return math.MaxUint64
+	}
+	for _, pid := range pids {
 		status, _ := tracee.ReadFields(pid, "status") // one that has ended has none
 		bytes += (status.Uint("VmData", 10) + status.Uint("VmStk", 10)) << 10
 	}
@@ -157,27 +145,22 @@ func (g *gauge) usage() process.Usage {
 	return process.Usage{MemoryBytes: used, Loads: g.load(), Threads: group.Threads()}
 }
 
+// loadavg counts the reader as running, though it waits for us. GNU make goes by that count.
 func (g *gauge) loadavg() string {
-	g.visiting.Lock()
-	defer g.visiting.Unlock()
-	if g.isDue(&g.tasksAt) {
-		g.tasks = g.run.describeTasks()
-	}
-	loads := g.load()
-	return fmt.Sprintf("%.2f %.2f %.2f %s\n", loads[0], loads[1], loads[2], g.tasks)
-}
-
-// describeTasks counts the reader as running, though it waits for us. GNU make goes by that count.
-func (r *run) describeTasks() string {
-	threads, running, lastPID := r.jail.Cgroup().ThreadIDs(), 1, uint64(0)
-	for _, thread := range threads {
-		status, _ := tracee.ReadFields(thread, "status") // one that has ended has none
-		lastPID = max(lastPID, status.Uint("NSpid", 10))
-		if strings.HasPrefix(status.Get("State"), "R") {
-			running++
+	group, loads := g.run.jail.Cgroup(), g.load()
+	threads := group.Threads()
+	running, lastPID := 1+uint64(loads[0]), threads
+	if threads <= mostVisited {
+		running = 1
+		for _, thread := range group.ThreadIDs() {
+			status, _ := tracee.ReadFields(thread, "status") // one that has ended has none
+			lastPID = max(lastPID, status.Uint("NSpid", 10))
+			if strings.HasPrefix(status.Get("State"), "R") {
+				running++
+			}
 		}
 	}
-	return fmt.Sprintf("%d/%d %d", min(running, len(threads)), len(threads), lastPID)
+	return fmt.Sprintf("%.2f %.2f %.2f %d/%d %d\n", loads[0], loads[1], loads[2], min(running, threads), threads, lastPID)
 }
 
 func (g *gauge) meminfo() string {
