@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -83,7 +82,11 @@ func rollbackCommand() *cobra.Command {
 var changeMarks = map[api.Change_Kind]string{api.Change_ADDED: "A", api.Change_REMOVED: "D", api.Change_MODIFIED: "M"}
 
 // checkNotReplaced fails if an image is newer than what was made from it. Nothing keeps the one that had its name.
-func (s *session) checkNotReplaced(ctx context.Context, name string, made *timestamppb.Timestamp, digest string) error {
+func (s *session) checkNotReplaced(ctx context.Context, name string, box *api.Sandbox, snap *api.Snapshot) error {
+	if snap != nil {
+		box, _ = s.Sandbox(snap.Sandbox).Get(ctx) // it may be gone
+	}
+	made, digest := cmp.Or(box.GetCreated(), snap.GetCreated()), box.GetSaved().GetDigest()
 	now, err := client.Call(ctx, s.Client, s.Yard.GetImage, &api.GetRequest{Id: name})
 	if err == nil && now.Digest != digest && now.Created.AsTime().After(made.AsTime()) {
 		return api.Errorf(api.NotFound, "the image that it came from is gone, as %s has been made again since; name both sides", name)
@@ -104,7 +107,7 @@ func diffCommand() *cobra.Command {
 				return err
 			}
 			origin := cmp.Or(found.sandbox.GetParent(), found.snapshot.GetParent(), found.sandbox.GetSpec().GetImage(), found.snapshot.GetSpec().GetImage())
-			if err := s.checkNotReplaced(ctx, origin, cmp.Or(found.sandbox.GetCreated(), found.snapshot.GetCreated()), found.sandbox.GetSaved().GetDigest()); err != nil {
+			if err := s.checkNotReplaced(ctx, origin, found.sandbox, found.snapshot); err != nil {
 				return err
 			}
 			ids = []string{origin, ids[0]}
