@@ -179,7 +179,7 @@ func (f filler) fill(m protoreflect.Message) {
 func (f filler) value(field protoreflect.FieldDescriptor) protoreflect.Value {
 	n, text := []int64{1, -1, math.MaxInt32, math.MaxInt64, math.MinInt64}[f.IntN(5)], f.strings[f.IntN(len(f.strings))]
 	return protoreflect.ValueOf(map[protoreflect.Kind]any{
-		protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text), protoreflect.BoolKind: true,
+		protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text), protoreflect.BoolKind: true, protoreflect.EnumKind: protoreflect.EnumNumber(n),
 		protoreflect.Int32Kind: int32(n), protoreflect.Int64Kind: n, protoreflect.Uint32Kind: uint32(n), protoreflect.Uint64Kind: uint64(n),
 	}[field.Kind()])
 }
