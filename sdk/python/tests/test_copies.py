@@ -84,3 +84,21 @@ async def test_a_providers_upload_keeps_order_and_puts_edits_after_the_image():
     assert (trial.after_image(old), trial.after_image(later)) == (old, later)
     assert made < trial.after_image(edit) < trial.after_image(next_edit) < made + second // 10
     await trial.stop()
+
+
+async def test_an_upload_is_whole_across_pauses_between_its_calls(box, tmp_path, monkeypatch):
+    source = tmp_path / "source"
+    (source / "directory").mkdir(parents=True)
+    (source / "directory/large").write_bytes(os.urandom(9 << 20))
+    (source / "small").write_text("last")
+    call = box._call
+
+    async def call_and_pause(method, **fields):
+        await call(method, **fields)
+        await box.pause()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(box, "_call", call_and_pause)
+        await box.upload(source, "/copy")
+    assert await box.download("/copy", tmp_path / "back") == []
+    assert described(tmp_path / "back") == described(source)
