@@ -4444,7 +4444,9 @@ type Exit struct {
 	// How many of the sandbox's processes were killed at its memory limit while the command ran.
 	OomKills uint32 `protobuf:"varint,21,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
 	// A likely cause of its failure that its own output does not give, such as closed egress.
-	Hint          string `protobuf:"bytes,60,opt,name=hint,proto3" json:"hint,omitempty"`
+	Hint string `protobuf:"bytes,60,opt,name=hint,proto3" json:"hint,omitempty"`
+	// A filter that it left running, such as tee or sort, still had its output open, so more of that may have been to come.
+	OutputCut     bool `protobuf:"varint,75,opt,name=output_cut,json=outputCut,proto3" json:"output_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4526,6 +4528,13 @@ func (x *Exit) GetHint() string {
 		return x.Hint
 	}
 	return ""
+}
+
+func (x *Exit) GetOutputCut() bool {
+	if x != nil {
+		return x.OutputCut
+	}
+	return false
 }
 
 type CommandLog struct {
@@ -5427,6 +5436,8 @@ type WriteFileRequest struct {
 	User string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
 	// Unless keep is set, these replace the file's metadata.
 	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A file that exists gets that owner too. Off, as a write keeps a file's owner, like cp. E2B's writes turn it on.
+	Chown bool `protobuf:"varint,70,opt,name=chown,proto3" json:"chown,omitempty"`
 	// In place of a path that is not UTF-8.
 	RawPath       []byte `protobuf:"bytes,60,opt,name=raw_path,json=rawPath,proto3" json:"raw_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5517,6 +5528,13 @@ func (x *WriteFileRequest) GetMetadata() map[string]string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *WriteFileRequest) GetChown() bool {
+	if x != nil {
+		return x.Chown
+	}
+	return false
 }
 
 func (x *WriteFileRequest) GetRawPath() []byte {
@@ -5991,9 +6009,11 @@ func (x *ListDirResponse) GetGeneration() uint64 {
 type DialRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Target and port come in the first message.
-	Target        *Target `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Port          uint32  `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
-	Data          []byte  `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Target *Target `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Port   uint32  `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	Data   []byte  `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// In the first message: the caller knows DialResponse.end. Without this the stream ends with the program's data.
+	HalfClose     bool `protobuf:"varint,70,opt,name=half_close,json=halfClose,proto3" json:"half_close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6049,10 +6069,19 @@ func (x *DialRequest) GetData() []byte {
 	return nil
 }
 
+func (x *DialRequest) GetHalfClose() bool {
+	if x != nil {
+		return x.HalfClose
+	}
+	return false
+}
+
 // The first DialResponse is empty, and says that the port is connected.
 type DialResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The program sends no more. The stream goes on until the caller's data has ended, or none has come for a minute.
+	End           bool `protobuf:"varint,70,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6092,6 +6121,13 @@ func (x *DialResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *DialResponse) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
 }
 
 var File_api_yard_proto protoreflect.FileDescriptor
@@ -6513,7 +6549,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12#\n" +
 	"\rstdout_offset\x18) \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18* \x01(\x04R\fstderrOffset\x12\x10\n" +
-	"\x03cut\x18+ \x01(\bR\x03cut\"\xf3\x01\n" +
+	"\x03cut\x18+ \x01(\bR\x03cut\"\x92\x02\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -6521,7 +6557,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06timing\x18\x04 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12.\n" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x1b\n" +
 	"\toom_kills\x18\x15 \x01(\rR\boomKills\x12\x12\n" +
-	"\x04hint\x18< \x01(\tR\x04hint\"m\n" +
+	"\x04hint\x18< \x01(\tR\x04hint\x12\x1d\n" +
+	"\n" +
+	"output_cut\x18K \x01(\bR\toutputCut\"m\n" +
 	"\n" +
 	"CommandLog\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.LogEntryR\aentries\x12\x18\n" +
@@ -6599,7 +6637,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xdc\x02\n" +
+	"\bchecksum\x18\x03 \x01(\rR\bchecksum\"\xf2\x02\n" +
 	"\x10WriteFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -6608,7 +6646,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04keep\x18\x05 \x01(\bR\x04keep\x12\x12\n" +
 	"\x04mode\x18\x06 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04user\x18\a \x01(\tR\x04user\x12G\n" +
-	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x12\x19\n" +
+	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x12\x14\n" +
+	"\x05chown\x18F \x01(\bR\x05chown\x12\x19\n" +
 	"\braw_path\x18< \x01(\fR\arawPath\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6660,13 +6699,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.FileInfoR\aentries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"b\n" +
+	"generation\"\x81\x01\n" +
 	"\vDialRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\"\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"half_close\x18F \x01(\bR\thalfClose\"4\n" +
 	"\fDialResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xe9\x0e\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
+	"\x03end\x18F \x01(\bR\x03end2\xe9\x0e\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +

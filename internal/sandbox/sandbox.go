@@ -56,22 +56,24 @@ type Options struct {
 
 // A Sandbox is resident or parked. It is safe for concurrent use.
 type Sandbox struct {
-	rt     *Runtime
-	id     string
-	level  level.Level
-	growth *DiskGrowth // as of Start
-	spec   *api.Spec
-	limits *api.Limits
-	tree   snapshot.Tree // the files that it started with
-	origin []pack.ID
+	rt       *Runtime
+	id       string
+	level    level.Level
+	growth   *DiskGrowth // as of Start
+	spec     *api.Spec
+	limits   *api.Limits
+	tree     snapshot.Tree // the files that it started with
+	origin   []pack.ID
+	offsets  jail.Clocks // as of Start; see clockOffsets
+	commands *commands
+	stalls   *stall.Meter
+	warnings []string
+	trial    bool // see Options
+	// rewound is by how many nanoseconds its restore has put its clocks back.
+	rewound atomic.Int64
 	// leftImage is when it or an ancestor was started from an image.
 	leftImage time.Time
-	fromImage bool        // see Options
-	offsets   jail.Clocks // from the host's clocks to the sandbox's
-	commands  *commands
-	stalls    *stall.Meter
-	warnings  []string
-	trial     bool // see Options
+	fromImage bool // see Options
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
@@ -326,9 +328,6 @@ func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSi
 
 // Warnings says what the pause that the sandbox was started from could not keep as it was.
 func (s *Sandbox) Warnings() []string { return s.warnings }
-
-// clocks reads the sandbox's clocks, which run on while it is parked.
-func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.offsets) }
 
 func (s *Sandbox) current() *run {
 	s.mu.Lock()

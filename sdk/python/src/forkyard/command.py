@@ -7,11 +7,13 @@ import base64
 import codecs
 import signal
 import time
+import warnings
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _wire
+from ._transport import warn_if_untried
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
 from .types import Output, Result
@@ -91,9 +93,12 @@ class AsyncCommand:
                 delays.abandoned.append(self.id)
             raise
         assert self._exit is not None
+        warn_if_untried(self._sandbox.id, self._exit.get("snapshot", {}))
         return self._result(self._exit)
 
     def _result(self, exit: Message) -> Result:
+        if exit.get("outputCut"):
+            warnings.warn(f"command {self.id}: {exit.get('hint')}", RuntimeWarning, stacklevel=2)
         return _wire.result(exit, bytes(self._output["stdout"]), bytes(self._output["stderr"]))
 
     def _received(self, stream: Literal["stdout", "stderr"]) -> int:

@@ -63,14 +63,18 @@ start, pages = ctypes.byref(ctypes.c_char.from_buffer(area)), ctypes.create_stri
 }
 
 
-@pytest.mark.bug("UC-6", "after a fork: False")
-@pytest.mark.parametrize("name", SMALL)
+STILL_DIFFER = ("the id of a watch", "mincore", "an event too many")
+DIFFERS = pytest.mark.bug("UC-6", "after a fork: False")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=DIFFERS) if name in STILL_DIFFER else name for name in SMALL]
+)
 def test_a_small_thing_is_as_in_the_parent(yard, name):
     before, after = SMALL[name]
     same_after_a_fork(yard, f"{before}\nmidway()\nprint({after})", "True")
 
 
-@pytest.mark.bug("UK-4", "two levels down: left out")
 def test_two_stars_copy_from_any_depth_through_e2b(yard, tmp_path):
     (tmp_path / "src/a/b").mkdir(parents=True)
     for name in "src/a/near.py", "src/a/b/far.py":
@@ -78,7 +82,7 @@ def test_two_stars_copy_from_any_depth_through_e2b(yard, tmp_path):
     Template.build(Template(file_context_path=tmp_path).from_base_image().copy("src/**/*.py", "/all/"), "stars")
     found = Sandbox.create("stars").commands.run("find /all").stdout
     control("near.py" in found, True)
-    expect("two levels down", "copied" if "far.py" in found else "left out", "copied")
+    expect("two levels down", "copied" if "/all/a/b/far.py" in found else "left out", "copied")
 
 
 def test_closing_a_terminal_ends_a_line_that_was_begun_before_a_pause(yard):
@@ -137,7 +141,6 @@ print(max(seen))"""
     expect("at the end of the copy", mapped(late, "during"), "new")
 
 
-@pytest.mark.bug("UC-3", "after a fork: (8 keptkept|8 JUNKJUNK)$")
 @pytest.mark.parametrize("call", ["read", "write"])
 def test_a_call_on_a_closed_socket_with_a_timeout_leaves_the_next_file_alone(yard, call):
     program = f"""a, b = socket.socketpair(); junk = ctypes.create_string_buffer(b"JUNKJUNK")
