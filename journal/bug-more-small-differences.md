@@ -1,6 +1,7 @@
 # More small differences of builds, copies and the E2B layer
 
-**Status.** WK-5 is fixed. E2B's own `copy.go` makes a directory for any wildcard, so we make a file only if the pattern and the destination have the same extension. A write gives the file to its user, and a name stays while an equal snapshot has it. What follows is how it stood before.
+**Status.** WK-6 has since been fixed: uploaded links belong to the user ([copies.md](copies.md)), and an import makes a volume's directory, unless that names a file or something that each sandbox is given, such as `/tmp`.
+WK-5 is fixed. E2B's own `copy.go` makes a directory for any wildcard, so we make a file only if the pattern and the destination have the same extension. A write gives the file to its user, and a name stays while an equal snapshot has it. What follows is how it stood before.
 
 **Ids:** WK-5, WK-6. An independent tester found it. Part of it is **open.**
 

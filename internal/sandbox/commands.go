@@ -85,11 +85,12 @@ type command struct {
 	pending *spool.Buffer
 	fed     uint64
 	feeding bool
-	midLine bool // its input so far ends in no control character; a save forgets this
 	readers map[*reader]bool
 	// awaited is until when output is kept for a caller that is not there.
 	awaited  time.Time
 	oomKills uint64 // the jail's count when the command began in it
+	// refusedForks is the jail's count of those, as last read before then.
+	refusedForks uint64
 	// timer is for its deadline, and then for its ending.
 	timer   *time.Timer
 	account *stall.Account // nil once it has ended

@@ -134,6 +134,11 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	if err != nil {
 		return err
 	}
+	if req.RemoveIpc {
+		if err := r.jail.RemoveIPC(); err != nil {
+			return err
+		}
+	}
 	shown := req.Argv
 	if req.Script != "" {
 		shown = []string{"bash", "-c", req.Script}
@@ -146,7 +151,7 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 		Stdout:    &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
 	t.mu.Lock()
-	c.oomKills = t.kills()
+	c.oomKills, c.refusedForks = t.kills(), t.forks.refused
 	t.mu.Unlock()
 	var theirs []int
 	if req.Pty != nil {
@@ -232,7 +237,7 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	if err != nil {
 		return jail.Command{}, err
 	}
-	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name}
+	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name, "HOSTNAME": jail.Hostname}
 	if req.Pty != nil {
 		env["TERM"] = "xterm-256color"
 	}
@@ -244,6 +249,9 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		program.Env = append(program.Env, name+"="+env[name])
+	}
+	if req.KeepPath {
+		program.Argv = keepingPath(req.Argv, env["PATH"])
 	}
 	switch {
 	case req.Script != "":
@@ -332,6 +340,15 @@ func resize(terminal *os.File, size *api.Window) (err error) {
 	return cmp.Or(closed, err)
 }
 
+// gathersLines is false for a terminal that passes each key on at once.
+func gathersLines(terminal *os.File) bool {
+	var modes *unix.Termios
+	if terminal != nil {
+		_ = control(terminal, func(fd uintptr) { modes, _ = unix.IoctlGetTermios(int(fd), unix.TCGETS) }) // a closed one gathers none
+	}
+	return modes != nil && modes.Lflag&unix.ICANON != 0
+}
+
 // Input queues bytes for a command's standard input, and waits if much is queued already.
 // Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
@@ -360,13 +377,14 @@ func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 			}
 			c.pending.Append(req.Data)
 			if len(req.Data) > 0 {
-				c.midLine = req.Data[len(req.Data)-1] >= ' '
+				last := req.Data[len(req.Data)-1]
+				c.Stdin.MidLine = c.Info.Pty && (last >= ' ' || last == '\t') && gathersLines(c.input)
 			}
 			if req.Close && c.Info.Pty && !c.Stdin.Closing {
-				if c.pending.Append([]byte{endOfFile}); c.midLine {
+				if c.pending.Append([]byte{endOfFile}); c.Stdin.MidLine {
 					c.pending.Append([]byte{endOfFile})
 				}
-				c.midLine = false
+				c.Stdin.MidLine = false
 			} else if req.Close {
 				c.Stdin.Closing = true
 			}

@@ -115,7 +115,7 @@ class AsyncClient(Uncopied):
             labels: Inherited by its snapshots and their children.
             ttl: Seconds until it is destroyed, unless it is paused.
             cpus: The processors that its programs are shown, 2 by default. It may use more while they are idle.
-            memory_mb, disk_mb, processes: Ceilings, not reservations: 2,048, 10,240 and 1,024 by default.
+            memory_mb, disk_mb, processes: Ceilings, not reservations: 2,048, 10,240 and 4,096 by default.
             cpu_weight: Its share of a busy host, from 1 to 10,000; 100 by default.
             open_files: Each process's limit on open files, 4,096 by default.
             env, user, cwd: Defaults for its commands.
@@ -219,8 +219,9 @@ class AsyncClient(Uncopied):
             network: What RUN may reach. It is open by default.
         """
         if dockerfile is None:
-            dockerfile = (await asyncio.to_thread(Path(context or ".", "Dockerfile").read_bytes)).decode()
-        first = present(name=name, dockerfile=dockerfile, args=dict(args or {}), target=target, network=egress(network))
+            dockerfile = _wire.path_text(await asyncio.to_thread(Path(context or ".", "Dockerfile").read_bytes))
+        first = present(name=name, args=dict(args or {}), target=target, network=egress(network))
+        first |= _wire.paths(dockerfile=dockerfile)
         with await asyncio.to_thread(_copy.archive, context) as file:
             file.seek(0)
             return await self._send_tar("Yard/BuildImage", first | {"noCache": no_cache}, file)
