@@ -98,6 +98,8 @@ const (
 	YardCollectProcedure = "/forkyard.v1.Yard/Collect"
 	// YardFsckProcedure is the fully-qualified name of the Yard's Fsck RPC.
 	YardFsckProcedure = "/forkyard.v1.Yard/Fsck"
+	// YardDeclareRestoreProcedure is the fully-qualified name of the Yard's DeclareRestore RPC.
+	YardDeclareRestoreProcedure = "/forkyard.v1.Yard/DeclareRestore"
 	// YardRaiseLevelProcedure is the fully-qualified name of the Yard's RaiseLevel RPC.
 	YardRaiseLevelProcedure = "/forkyard.v1.Yard/RaiseLevel"
 	// GuestExecProcedure is the fully-qualified name of the Guest's Exec RPC.
@@ -116,6 +118,10 @@ const (
 	GuestReadFileProcedure = "/forkyard.v1.Guest/ReadFile"
 	// GuestWriteFileProcedure is the fully-qualified name of the Guest's WriteFile RPC.
 	GuestWriteFileProcedure = "/forkyard.v1.Guest/WriteFile"
+	// GuestWriteArchiveProcedure is the fully-qualified name of the Guest's WriteArchive RPC.
+	GuestWriteArchiveProcedure = "/forkyard.v1.Guest/WriteArchive"
+	// GuestReadArchiveProcedure is the fully-qualified name of the Guest's ReadArchive RPC.
+	GuestReadArchiveProcedure = "/forkyard.v1.Guest/ReadArchive"
 	// GuestStatProcedure is the fully-qualified name of the Guest's Stat RPC.
 	GuestStatProcedure = "/forkyard.v1.Guest/Stat"
 	// GuestListDirProcedure is the fully-qualified name of the Guest's ListDir RPC.
@@ -152,7 +158,7 @@ type YardClient interface {
 	Park(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
 	// TakeSnapshot returns once the snapshot is acknowledged by storage.
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
-	// Rollback replaces a sandbox's state with a snapshot's and raises its generation.
+	// Rollback replaces a sandbox's state with a snapshot's and raises its generation. If that does not restore, nothing changes.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Sandbox, error)
 	GetSnapshot(context.Context, *api.GetRequest) (*api.Snapshot, error)
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
@@ -165,7 +171,7 @@ type YardClient interface {
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context) (*connect.ClientStreamForClientSimple[api.BuildImageRequest, api.Image], error)
-	// NameImage publishes a snapshot, processes and all, under an image name.
+	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
 	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
@@ -181,6 +187,8 @@ type YardClient interface {
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
+	// DeclareRestore says that etcd and the store have both been taken back to a backup. Every sandbox is then lost until it is resumed.
+	DeclareRestore(context.Context, *api.Empty) (*api.Empty, error)
 	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
 	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
 	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
@@ -365,6 +373,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("Fsck")),
 			connect.WithClientOptions(opts...),
 		),
+		declareRestore: connect.NewClient[api.Empty, api.Empty](
+			httpClient,
+			baseURL+YardDeclareRestoreProcedure,
+			connect.WithSchema(yardMethods.ByName("DeclareRestore")),
+			connect.WithClientOptions(opts...),
+		),
 		raiseLevel: connect.NewClient[api.RaiseLevelRequest, api.RaiseLevelResponse](
 			httpClient,
 			baseURL+YardRaiseLevelProcedure,
@@ -404,6 +418,7 @@ type yardClient struct {
 	forgetHost     *connect.Client[api.GetRequest, api.Empty]
 	collect        *connect.Client[api.CollectRequest, api.CollectResponse]
 	fsck           *connect.Client[api.FsckRequest, api.FsckResponse]
+	declareRestore *connect.Client[api.Empty, api.Empty]
 	raiseLevel     *connect.Client[api.RaiseLevelRequest, api.RaiseLevelResponse]
 }
 
@@ -627,6 +642,15 @@ func (c *yardClient) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckR
 	return nil, err
 }
 
+// DeclareRestore calls forkyard.v1.Yard.DeclareRestore.
+func (c *yardClient) DeclareRestore(ctx context.Context, req *api.Empty) (*api.Empty, error) {
+	response, err := c.declareRestore.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RaiseLevel calls forkyard.v1.Yard.RaiseLevel.
 func (c *yardClient) RaiseLevel(ctx context.Context, req *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error) {
 	response, err := c.raiseLevel.CallUnary(ctx, connect.NewRequest(req))
@@ -658,7 +682,7 @@ type YardHandler interface {
 	Park(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
 	// TakeSnapshot returns once the snapshot is acknowledged by storage.
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
-	// Rollback replaces a sandbox's state with a snapshot's and raises its generation.
+	// Rollback replaces a sandbox's state with a snapshot's and raises its generation. If that does not restore, nothing changes.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Sandbox, error)
 	GetSnapshot(context.Context, *api.GetRequest) (*api.Snapshot, error)
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
@@ -671,7 +695,7 @@ type YardHandler interface {
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context, *connect.ClientStream[api.BuildImageRequest]) (*api.Image, error)
-	// NameImage publishes a snapshot, processes and all, under an image name.
+	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
 	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
@@ -687,6 +711,8 @@ type YardHandler interface {
 	// Collect runs one whole cycle of expiry, compaction and collection.
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
+	// DeclareRestore says that etcd and the store have both been taken back to a backup. Every sandbox is then lost until it is resumed.
+	DeclareRestore(context.Context, *api.Empty) (*api.Empty, error)
 	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
 	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
 	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
@@ -867,6 +893,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("Fsck")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardDeclareRestoreHandler := connect.NewUnaryHandlerSimple(
+		YardDeclareRestoreProcedure,
+		svc.DeclareRestore,
+		connect.WithSchema(yardMethods.ByName("DeclareRestore")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardRaiseLevelHandler := connect.NewUnaryHandlerSimple(
 		YardRaiseLevelProcedure,
 		svc.RaiseLevel,
@@ -931,6 +963,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardCollectHandler.ServeHTTP(w, r)
 		case YardFsckProcedure:
 			yardFsckHandler.ServeHTTP(w, r)
+		case YardDeclareRestoreProcedure:
+			yardDeclareRestoreHandler.ServeHTTP(w, r)
 		case YardRaiseLevelProcedure:
 			yardRaiseLevelHandler.ServeHTTP(w, r)
 		default:
@@ -1054,6 +1088,10 @@ func (UnimplementedYardHandler) Fsck(context.Context, *api.FsckRequest) (*api.Fs
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Fsck is not implemented"))
 }
 
+func (UnimplementedYardHandler) DeclareRestore(context.Context, *api.Empty) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.DeclareRestore is not implemented"))
+}
+
 func (UnimplementedYardHandler) RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.RaiseLevel is not implemented"))
 }
@@ -1071,6 +1109,11 @@ type GuestClient interface {
 	ReadFile(context.Context, *api.ReadFileRequest) (*connect.ServerStreamForClient[api.ReadFileResponse], error)
 	// WriteFile writes at most 8 MiB; larger files take several calls.
 	WriteFile(context.Context, *api.WriteFileRequest) (*api.GuestResponse, error)
+	// WriteArchive unpacks a tar of at most 8 MiB; larger trees and files take several calls.
+	WriteArchive(context.Context, *api.WriteArchiveRequest) (*api.GuestResponse, error)
+	// ReadArchive packs a file, as ".", or a directory and what is in it, but for /dev, /proc and /sys. It follows a link at
+	// the path only. One that is cut cannot be carried on, and is Interrupted.
+	ReadArchive(context.Context, *api.PathRequest) (*connect.ServerStreamForClient[api.ReadFileResponse], error)
 	Stat(context.Context, *api.PathRequest) (*api.StatResponse, error)
 	ListDir(context.Context, *api.PathRequest) (*api.ListDirResponse, error)
 	MakeDir(context.Context, *api.PathRequest) (*api.GuestResponse, error)
@@ -1140,6 +1183,18 @@ func NewGuestClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(guestMethods.ByName("WriteFile")),
 			connect.WithClientOptions(opts...),
 		),
+		writeArchive: connect.NewClient[api.WriteArchiveRequest, api.GuestResponse](
+			httpClient,
+			baseURL+GuestWriteArchiveProcedure,
+			connect.WithSchema(guestMethods.ByName("WriteArchive")),
+			connect.WithClientOptions(opts...),
+		),
+		readArchive: connect.NewClient[api.PathRequest, api.ReadFileResponse](
+			httpClient,
+			baseURL+GuestReadArchiveProcedure,
+			connect.WithSchema(guestMethods.ByName("ReadArchive")),
+			connect.WithClientOptions(opts...),
+		),
 		stat: connect.NewClient[api.PathRequest, api.StatResponse](
 			httpClient,
 			baseURL+GuestStatProcedure,
@@ -1189,6 +1244,8 @@ type guestClient struct {
 	listCommands *connect.Client[api.Target, api.ListCommandsResponse]
 	readFile     *connect.Client[api.ReadFileRequest, api.ReadFileResponse]
 	writeFile    *connect.Client[api.WriteFileRequest, api.GuestResponse]
+	writeArchive *connect.Client[api.WriteArchiveRequest, api.GuestResponse]
+	readArchive  *connect.Client[api.PathRequest, api.ReadFileResponse]
 	stat         *connect.Client[api.PathRequest, api.StatResponse]
 	listDir      *connect.Client[api.PathRequest, api.ListDirResponse]
 	makeDir      *connect.Client[api.PathRequest, api.GuestResponse]
@@ -1257,6 +1314,20 @@ func (c *guestClient) WriteFile(ctx context.Context, req *api.WriteFileRequest) 
 	return nil, err
 }
 
+// WriteArchive calls forkyard.v1.Guest.WriteArchive.
+func (c *guestClient) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (*api.GuestResponse, error) {
+	response, err := c.writeArchive.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadArchive calls forkyard.v1.Guest.ReadArchive.
+func (c *guestClient) ReadArchive(ctx context.Context, req *api.PathRequest) (*connect.ServerStreamForClient[api.ReadFileResponse], error) {
+	return c.readArchive.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // Stat calls forkyard.v1.Guest.Stat.
 func (c *guestClient) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
 	response, err := c.stat.CallUnary(ctx, connect.NewRequest(req))
@@ -1320,6 +1391,11 @@ type GuestHandler interface {
 	ReadFile(context.Context, *api.ReadFileRequest, *connect.ServerStream[api.ReadFileResponse]) error
 	// WriteFile writes at most 8 MiB; larger files take several calls.
 	WriteFile(context.Context, *api.WriteFileRequest) (*api.GuestResponse, error)
+	// WriteArchive unpacks a tar of at most 8 MiB; larger trees and files take several calls.
+	WriteArchive(context.Context, *api.WriteArchiveRequest) (*api.GuestResponse, error)
+	// ReadArchive packs a file, as ".", or a directory and what is in it, but for /dev, /proc and /sys. It follows a link at
+	// the path only. One that is cut cannot be carried on, and is Interrupted.
+	ReadArchive(context.Context, *api.PathRequest, *connect.ServerStream[api.ReadFileResponse]) error
 	Stat(context.Context, *api.PathRequest) (*api.StatResponse, error)
 	ListDir(context.Context, *api.PathRequest) (*api.ListDirResponse, error)
 	MakeDir(context.Context, *api.PathRequest) (*api.GuestResponse, error)
@@ -1385,6 +1461,18 @@ func NewGuestHandler(svc GuestHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(guestMethods.ByName("WriteFile")),
 		connect.WithHandlerOptions(opts...),
 	)
+	guestWriteArchiveHandler := connect.NewUnaryHandlerSimple(
+		GuestWriteArchiveProcedure,
+		svc.WriteArchive,
+		connect.WithSchema(guestMethods.ByName("WriteArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
+	guestReadArchiveHandler := connect.NewServerStreamHandlerSimple(
+		GuestReadArchiveProcedure,
+		svc.ReadArchive,
+		connect.WithSchema(guestMethods.ByName("ReadArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
 	guestStatHandler := connect.NewUnaryHandlerSimple(
 		GuestStatProcedure,
 		svc.Stat,
@@ -1439,6 +1527,10 @@ func NewGuestHandler(svc GuestHandler, opts ...connect.HandlerOption) (string, h
 			guestReadFileHandler.ServeHTTP(w, r)
 		case GuestWriteFileProcedure:
 			guestWriteFileHandler.ServeHTTP(w, r)
+		case GuestWriteArchiveProcedure:
+			guestWriteArchiveHandler.ServeHTTP(w, r)
+		case GuestReadArchiveProcedure:
+			guestReadArchiveHandler.ServeHTTP(w, r)
 		case GuestStatProcedure:
 			guestStatHandler.ServeHTTP(w, r)
 		case GuestListDirProcedure:
@@ -1490,6 +1582,14 @@ func (UnimplementedGuestHandler) ReadFile(context.Context, *api.ReadFileRequest,
 
 func (UnimplementedGuestHandler) WriteFile(context.Context, *api.WriteFileRequest) (*api.GuestResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Guest.WriteFile is not implemented"))
+}
+
+func (UnimplementedGuestHandler) WriteArchive(context.Context, *api.WriteArchiveRequest) (*api.GuestResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Guest.WriteArchive is not implemented"))
+}
+
+func (UnimplementedGuestHandler) ReadArchive(context.Context, *api.PathRequest, *connect.ServerStream[api.ReadFileResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Guest.ReadArchive is not implemented"))
 }
 
 func (UnimplementedGuestHandler) Stat(context.Context, *api.PathRequest) (*api.StatResponse, error) {

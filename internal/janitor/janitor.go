@@ -59,13 +59,14 @@ type Config struct {
 
 // Janitor serves api.Janitor while Run runs.
 type Janitor struct {
-	config  Config
-	ledger  *ledger.Ledger
-	store   blob.Store
-	members *ledger.Members
-	roots   *ledger.RootReader
-	stock   stock
-	clock   *clock
+	config   Config
+	ledger   *ledger.Ledger
+	store    blob.Store
+	members  *ledger.Members
+	roots    *ledger.RootReader
+	stock    stock
+	clock    *clock
+	refusals refusals
 	// pausing has the incarnations that are being asked to pause expired sandboxes.
 	pausing sync.Map
 	self    atomic.Pointer[ledger.Incarnation]
@@ -87,6 +88,7 @@ type Janitor struct {
 	parallelRoots int
 	// compacting is a lock that a caller can give up waiting for.
 	compacting chan struct{}
+	ever       written
 }
 
 var _ apiconnect.JanitorHandler = (*Janitor)(nil)
@@ -139,15 +141,13 @@ func (j *Janitor) Run(parent context.Context) error {
 	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
 		err := failover.step(ctx)
-		// An etcd that takes no writes renews no life, and a store that is away keeps owners waiting in their calls.
-		if time.Since(failover.written) < lateAfter && !j.stranded.Load() {
+		if time.Since(failover.written) < lateAfter { // an etcd that takes no writes renews no life
 			j.clock.note()
-		} else {
-			j.clock.noteOutage()
 		}
 		return err
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
+	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.ifFirst((&history{ledger: j.ledger}).step))
@@ -259,7 +259,7 @@ func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.Coll
 		if err != nil {
 			return nil, err
 		}
-		if round == maxCompactions {
+		if round == maxCrampedCompactions || round == maxCompactions && j.config.Capacity == 0 {
 			break
 		}
 		written, err := j.compactTogether(ctx, packs, time.Time{})

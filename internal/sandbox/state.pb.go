@@ -40,9 +40,11 @@ type State struct {
 	Warnings []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Room     *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
 	// Its processes descend from a save of 20b9ba7, and know inherited files by numbers with the top bit set.
-	TopBitInodes  bool `protobuf:"varint,40,opt,name=top_bit_inodes,json=topBitInodes,proto3" json:"top_bit_inodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TopBitInodes bool `protobuf:"varint,40,opt,name=top_bit_inodes,json=topBitInodes,proto3" json:"top_bit_inodes,omitempty"`
+	// When it or an ancestor was started from an image. What has changed since is not the image's own. A build may drop this.
+	LeftImageUnixNs int64 `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -150,6 +152,13 @@ func (x *State) GetTopBitInodes() bool {
 		return x.TopBitInodes
 	}
 	return false
+}
+
+func (x *State) GetLeftImageUnixNs() int64 {
+	if x != nil {
+		return x.LeftImageUnixNs
+	}
+	return 0
 }
 
 // Agenda is what the captured processes were about to do.
@@ -885,9 +894,11 @@ func (x *OutputState) GetUnwanted() uint64 {
 type InputState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero once it is closed. For a terminal it is the same as stdout's.
-	Stream        uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Pending       []byte `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Closing       bool   `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	Stream  uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Pending []byte `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Closing bool   `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	// A terminal holds part of a line, as far as its input shows. A build may drop this.
+	MidLine       bool `protobuf:"varint,60,opt,name=mid_line,json=midLine,proto3" json:"mid_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,11 +954,18 @@ func (x *InputState) GetClosing() bool {
 	return false
 }
 
+func (x *InputState) GetMidLine() bool {
+	if x != nil {
+		return x.MidLine
+	}
+	return false
+}
+
 var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xab\x03\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd8\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -960,7 +978,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x06agenda\x18\b \x01(\v2\x18.forkyard.sandbox.AgendaR\x06agenda\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
 	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12$\n" +
-	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\"\xf6\x01\n" +
+	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\x12+\n" +
+	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\"\xf6\x01\n" +
 	"\x06Agenda\x12\x15\n" +
 	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +
@@ -1033,12 +1052,13 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1a\n" +
-	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"X\n" +
+	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"s\n" +
 	"\n" +
 	"InputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x18\n" +
 	"\apending\x18\x02 \x01(\fR\apending\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosingB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
+	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x19\n" +
+	"\bmid_line\x18< \x01(\bR\amidLineB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
 
 var (
 	file_internal_sandbox_state_proto_rawDescOnce sync.Once

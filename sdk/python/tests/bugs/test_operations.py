@@ -195,9 +195,7 @@ signal.sigwait([signal.SIGIO]); time.sleep(1.5)"""
     expect("after it has delayed its own start", got, "a timeout")
 
 
-@pytest.mark.parametrize(
-    "client", ["ours", pytest.param("e2b", marks=pytest.mark.bug("UO-6", "its renewal: .*NotFound"))]
-)
+@pytest.mark.parametrize("client", ["ours", "e2b"])
 def test_an_outage_of_etcd_uses_up_no_time_to_live(cluster, client):
     yard, theirs = cluster.start(), Sandbox.create(timeout=12)
     cluster.fence("host0", 10)
@@ -284,7 +282,6 @@ except ConnectionResetError: print("a reset")"""
     expect("after its client's reset", command.wait().stdout.strip(), "a reset")
 
 
-@pytest.mark.bug("BK-4", "through a link, the tests' upload: wrote the answer")
 @pytest.mark.parametrize("by", ["upload", "cp"])
 def test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory(yard, tmp_path, by):
     (tmp_path / "expected").mkdir()
@@ -305,8 +302,8 @@ def test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory(yard, tmp_
     expect("through a link, the tests' upload", run("ln -s /app /tests/expected"), "42")
 
 
-@pytest.mark.bug("UO-10", "after both were restored: 1")
-def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(cluster):
+@pytest.mark.parametrize("hosts", ["kept", "new"])
+def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(cluster, hosts):
     def restart(script):
         cluster.up.terminate()
         cluster.up.wait(120)
@@ -320,11 +317,12 @@ def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(c
     restart("cp -a etcd store ..")
     box.write("/step", "2")
     box.pause()
-    restart("rm -r etcd store; mv ../etcd ../store .")
+    restart("rm -r etcd store; mv ../etcd ../store ." + "; rm -r hosts" * (hosts == "new"))
+    if hosts == "new":  # nothing but the operator is left to tell
+        control(cluster.cli("fsck", "--restored").returncode, 0)
     expect("after both were restored", verdict(box.exec, "cat /step"), "excused")
 
 
-@pytest.mark.bug("UO-10", "after a rollback that failed: Corrupt")
 def test_a_rollback_to_damaged_memory_keeps_the_sandboxs_state(cluster):
     def packs():
         return {path for path in (cluster.dir / "store").rglob("*") if "packs" in path.parts and path.is_file()}

@@ -157,9 +157,7 @@ def test_a_restore_of_etcd_stops_a_collection(cluster, collection):
     expect("after the restore", f"{len(left - stored())} packs were deleted", "0 packs were deleted")
 
 
-@pytest.mark.parametrize(
-    "quota_mib", [8192, pytest.param(48, marks=pytest.mark.bug("GO-3", r"renewed all the time: \[.*NotFound"))]
-)
+@pytest.mark.parametrize("quota_mib", [8192, 48])
 def test_a_sandbox_does_not_expire_while_its_renewals_are_refused(cluster, quota_mib):
     """Large records and a small quota stand in for many records."""
     yard = cluster.start("--etcd", Etcd(cluster, quota_mib << 20).url)
@@ -196,9 +194,7 @@ def test_a_janitor_with_the_wrong_store_does_not_lift_the_capacity(cluster, stor
     assert stored <= 700, f"{stored} MiB are stored, for a capacity of 700"
 
 
-@pytest.mark.parametrize(
-    "data", ["kept", pytest.param("replaced", marks=pytest.mark.bug("GO-5", "fsck: .*which a host runs on"))]
-)
+@pytest.mark.parametrize("data", ["kept", "replaced"])
 def test_fsck_after_a_restore_misses_nothing_of_a_sound_sandbox(cluster, data):
     etcd = Etcd(cluster)
     yard = cluster.start("--etcd", etcd.url)
