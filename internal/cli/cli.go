@@ -60,7 +60,7 @@ var advice = map[api.Failure_Kind]string{
 	api.Uncapturable:    "The sandbox runs on unharmed. End that process, and try again.",
 	api.Corrupt:         "`forkyard fsck` lists what is damaged.",
 	api.Unauthenticated: "Set FORKYARD_API_KEY, and FORKYARD_CA for a private authority; `forkyard up` writes what is needed to its env file.",
-	api.Incompatible:    "Add a host with the CPU and kernel that the snapshot was taken on. If a restore has failed, `forkyard resume --or-files-only ID` gives the files.",
+	api.Incompatible:    "If a save cannot be restored, add a host like the one that it was taken on; or `resume` or `fork` it with --or-files-only, which gives its files.",
 }
 
 // clusterError marks an error of a client command, which may come with advice.

@@ -102,11 +102,12 @@ func testPlacement(t *testing.T, m *mixed) {
 	check(t, child.Destroy(t.Context()))
 }
 
-// Clients may be upgraded before the cluster is, so what they have learnt must fall back on what the release knows.
+// Clients are upgraded last, as their uploads need a call that the release lacks. They must say so, and all else must work.
 func testThisCommand(t *testing.T, m *mixed) {
 	binary, err := clustertest.Binary()
 	check(t, err)
+	const upload = `(forkyard cp in $box:/in 2>&1 || true) | grep 'finish the upgrade' >/dev/null; tar -c in | forkyard exec $box -- tar -xC /`
 	for _, url := range []string{m.URL, "http://" + m.gateway.address} {
-		runCommands(t, binary, slices.Concat(m.Env, []string{"FORKYARD_URL=" + url}), "--host host1")
+		runCommands(t, binary, slices.Concat(m.Env, []string{"FORKYARD_URL=" + url}), "--host host1", upload)
 	}
 }

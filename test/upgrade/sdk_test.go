@@ -50,22 +50,22 @@ func runReleasedTests(t *testing.T, files ...string) {
 
 func TestTheReleasedCommandWorks(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB")
-	runCommands(t, buildOf(t, release), c.Env, "")
+	runCommands(t, buildOf(t, release), c.Env, "", "forkyard cp in $box:/in")
 }
 
-// runCommands takes a directory through a sandbox's life with a build's command. where has flags that place it.
-func runCommands(t *testing.T, binary string, env []string, where string) {
+// runCommands takes a directory through a sandbox's life with a build's command. where has flags that place it, and upload sends it in.
+func runCommands(t *testing.T, binary string, env []string, where, upload string) {
 	const script = `forkyard() { "$0" "$@"; }
 		mkdir -p in/deep; echo hello >in/deep/a; chmod 750 in/deep/a; ln -s deep/a in/link
 		box=$(forkyard create base $1)
-		forkyard cp in $box:/in
+		eval "$2"
 		echo again | forkyard exec $box -- sh -c 'cat >>/in/link'
 		child=$(forkyard fork $(forkyard snapshot $box) $1)
 		forkyard pause $child >/dev/null; forkyard resume $child $1 >/dev/null
 		forkyard cp $child:/in out
 		forkyard status >/dev/null; forkyard ls | grep $child >/dev/null; forkyard rm $box $child >/dev/null
 		cat out/link; stat -c %a out/deep/a`
-	cmd := exec.CommandContext(t.Context(), "bash", "-ec", script, binary, where)
+	cmd := exec.CommandContext(t.Context(), "bash", "-ec", script, binary, where, upload)
 	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), env...)
 	if out, err := cmd.CombinedOutput(); err != nil || !strings.HasSuffix(string(out), "hello\nagain\n750\n") {
 		t.Errorf("%v:\n%s", err, out)
