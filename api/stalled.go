@@ -7,7 +7,7 @@ import (
 
 // Total returns all the time that the command lost. s may be nil.
 func (s *Stalled) Total() time.Duration {
-	us := s.GetFenceUs() + s.GetStoreUs() + s.GetHostUs() + s.GetQueueUs() + s.GetPauseUs() + s.GetOwnUs()
+	us := s.GetFenceUs() + s.GetStoreUs() + s.GetHostUs() + s.GetQueueUs() + s.GetPauseUs() + s.GetOwnUs() + s.GetCpuUs()
 	return time.Duration(us) * time.Microsecond
 }
 

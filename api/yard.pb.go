@@ -4504,9 +4504,9 @@ type Stalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its host could not reach etcd, and froze its sandboxes.
 	FenceUs int64 `protobuf:"varint,1,opt,name=fence_us,json=fenceUs,proto3" json:"fence_us,omitempty"`
-	// Its sandbox waited for a store that did not answer, or was slow.
+	// Its sandbox waited for data from the store.
 	StoreUs int64 `protobuf:"varint,2,opt,name=store_us,json=storeUs,proto3" json:"store_us,omitempty"`
-	// Its host stood still, or held its sandbox for what others did.
+	// Its host stood still, was slow to serve its sandbox, or held that for what others did.
 	HostUs int64 `protobuf:"varint,3,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
 	// It waited for its turn.
 	QueueUs int64 `protobuf:"varint,4,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
@@ -4514,6 +4514,8 @@ type Stalled struct {
 	PauseUs int64 `protobuf:"varint,5,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
 	// Its sandbox was held for what it did itself.
 	OwnUs int64 `protobuf:"varint,6,opt,name=own_us,json=ownUs,proto3" json:"own_us,omitempty"`
+	// Its threads waited for cores, while it had fewer than its cpus.
+	CpuUs int64 `protobuf:"varint,50,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// A fault may have changed its result, or that of a background job which it reports, and why. See docs/promises.md.
 	Interrupted   bool   `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -4589,6 +4591,13 @@ func (x *Stalled) GetPauseUs() int64 {
 func (x *Stalled) GetOwnUs() int64 {
 	if x != nil {
 		return x.OwnUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetCpuUs() int64 {
+	if x != nil {
+		return x.CpuUs
 	}
 	return 0
 }
@@ -6167,14 +6176,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\vstdout_size\x18\b \x01(\x04R\n" +
 	"stdoutSize\x12\x1f\n" +
 	"\vstderr_size\x18\t \x01(\x04R\n" +
-	"stderrSize\"\xdf\x01\n" +
+	"stderrSize\"\xf6\x01\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
 	"\ahost_us\x18\x03 \x01(\x03R\x06hostUs\x12\x19\n" +
 	"\bqueue_us\x18\x04 \x01(\x03R\aqueueUs\x12\x19\n" +
 	"\bpause_us\x18\x05 \x01(\x03R\apauseUs\x12\x15\n" +
-	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12 \n" +
+	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12\x15\n" +
+	"\x06cpu_us\x182 \x01(\x03R\x05cpuUs\x12 \n" +
 	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\"\xe3\x01\n" +
 	"\rAttachRequest\x12+\n" +

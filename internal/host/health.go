@@ -74,7 +74,10 @@ func (h *Host) problems() (all []string) {
 	if !h.given.Fence.Open() {
 		all = append(all, "it cannot reach etcd, so its sandboxes are frozen")
 	}
-	for _, problem := range []*string{h.diskProblem.Load(), h.storeProblem.Load(), h.egressProblem.Load()} {
+	if problem := h.disk.Problem(); problem != "" {
+		all = append(all, problem)
+	}
+	for _, problem := range []*string{h.storeProblem.Load(), h.egressProblem.Load()} {
 		if problem != nil {
 			all = append(all, *problem)
 		}

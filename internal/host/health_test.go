@@ -9,7 +9,6 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
-	"github.com/forkyard/forkyard/internal/store/cache"
 )
 
 // failingWrites gives err for every put, unless it is nil.
@@ -32,9 +31,6 @@ func TestADeniedWriteStrandsAHostUntilOneIsTaken(t *testing.T) {
 	}
 	store := &failingWrites{Store: dir}
 	h := &Host{life: t.Context(), config: Config{Store: store}}
-	if h.chunks, err = cache.New(cache.Config{Dir: t.TempDir(), Store: store}); err != nil {
-		t.Fatal(err)
-	}
 	for _, step := range []struct {
 		err      error
 		stranded bool
@@ -45,7 +41,7 @@ func TestADeniedWriteStrandsAHostUntilOneIsTaken(t *testing.T) {
 		{nil, false},
 	} {
 		store.err = step.err
-		if h.probeWrites(); h.stranded() != step.stranded {
+		if h.probeWrites(); h.writesDenied.Load() != step.stranded {
 			t.Errorf("after a write that gave %v, stranded is %v", step.err, !step.stranded)
 		}
 	}

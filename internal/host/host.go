@@ -38,6 +38,7 @@ import (
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -116,11 +117,7 @@ type Host struct {
 	// afterRestore says that etcd was restored, and fsck had not accepted that when last asked. stillStored then has the pack.IDs that were found.
 	afterRestore atomic.Bool
 	stillStored  sync.Map
-	// diskProblem says how the host's own disk fails, if it does.
-	diskProblem atomic.Pointer[string]
-	diskWatch   diskWatch
-	// diskBroken says that it has answered with an error. One that is only silent may come back, and costs no sandbox.
-	diskBroken atomic.Bool
+	disk         *health.Disk
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -142,6 +139,7 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
+	h.disk = health.NewDisk(config.Dir)
 	if !h.awaitDisk(ctx) {
 		return nil
 	}
@@ -214,8 +212,7 @@ func (h *Host) open() (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = h.governor.AdmitWake, h.governor.AdmitCapture, h.governor.AdmitTrial
-	config.Keeper, config.DiskSilence = h.given.Keeper, h.diskWatch.silence
-	h.diskWatch.stats = statsOf(h.config.Dir)
+	config.Keeper, config.Disk = h.given.Keeper, h.disk
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err
@@ -266,7 +263,7 @@ func (h *Host) renew() {
 	h.ledger.KeepRenewing(h.life, h.self, func() (*api.Load, func(error)) {
 		sent := warden.Now()
 		load := proto.CloneOf(h.load.Load())
-		load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.diskProblem.Load() != nil
+		load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.disk.Problem() != ""
 		load.StoreUnchecked = h.storeUnchecked.Load()
 		if h.storageShort.Load() { // the host itself is healthy
 			load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
@@ -293,7 +290,7 @@ func (h *Host) pulse() {
 	for last := uint64(0); sleep(h.life, warden.PulseInterval); {
 		h.running("")
 		h.governor.Load()
-		if tries := h.renewals.Load(); tries != last && !h.diskBroken.Load() && h.files.Ping(h.life) == nil {
+		if tries := h.renewals.Load(); tries != last && !h.disk.Broken() && h.files.Ping(h.life) == nil {
 			last = tries
 			h.given.Fence.Pulse()
 		}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -304,14 +303,12 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 		return nil, err
 	}
 	defer done()
-	watching, cancel := context.WithCancel(ctx)
-	defer cancel()
-	sawOutage := h.watchForOutage(watching)
+	began := time.Now().Add(-2 * stall.Interval) // a Status is that old at most
 	c, err := capture(ctx)
 	switch refused := api.KindOf(err) == api.Refused; {
 	case err == nil || ctx.Err() != nil || refused && (!how.alone || h.governor.DiskIsShort(in.CaptureBytes())):
 		return c, err
-	case !refused && (sawOutage.Load() || h.inOutage(ctx)):
+	case !refused && h.troubledSince(began):
 		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)
 	}
 	theirs, _ := h.files.Stats(ctx) // if lazyfs is gone, so is the host
@@ -320,20 +317,9 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 	return nil, err
 }
 
-// watchForOutage notes whether there is an outage at any time until ctx ends. A capture
-// that an outage has left too little time may fail only after that is over.
-func (h *Host) watchForOutage(ctx context.Context) *atomic.Bool {
-	var seen atomic.Bool
-	go func() {
-		for !seen.Load() && sleep(ctx, stall.Tolerated) {
-			seen.Store(h.inOutage(ctx))
-		}
-	}()
-	return &seen
-}
-
-// inOutage reports whether the fence or the store may be to blame for a capture that has just failed.
-func (h *Host) inOutage(ctx context.Context) bool {
-	theirs, _ := h.files.StoreWaits(ctx) // if lazyfs is gone, so is the host
-	return !h.given.Fence.Open() || theirs.Join(h.chunks.StoreWaits()).Silent > stall.Tolerated
+// troubledSince reports whether the fence or the store may be to blame for a capture that began then, and has failed.
+// One that an outage has left too little time may fail only after that is over.
+func (h *Host) troubledSince(began time.Time) bool {
+	status := h.runtime.Health().Status()
+	return !h.given.Fence.Open() || status.LastOutage.After(began) || status.LastSilentRead.After(began)
 }

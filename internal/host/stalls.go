@@ -11,7 +11,7 @@ import (
 func (h *Host) reportStalls() {
 	stalls := h.runtime.Stalls()
 	var reopened func() // nil while the fence is open
-	for lastOpen := time.Now(); sleep(h.life, stall.BeatInterval); {
+	for lastOpen := time.Now(); sleep(h.life, stall.Interval); {
 		stalls.Beat()
 		switch open := h.given.Fence.Open(); {
 		case !open && reopened == nil:

@@ -15,7 +15,9 @@ import (
 const deadlineRecheck = 20 * time.Millisecond
 
 // silenceGrace is how long a deadline waits while a thread waits for its host. By then any silence that it began in has been charged.
-const silenceGrace = stall.LeastSilence + 2*outageInterval
+const silenceGrace = stall.LeastSilence + 4*stall.Interval
+
+const keptWaiting = "its host kept it waiting for its data for longer than its timeout"
 
 // Stalls is where to report that the sandbox is held up.
 func (s *Sandbox) Stalls() *stall.Meter { return s.stalls }
@@ -46,13 +48,15 @@ func (t *commands) usedLocked(c *command) time.Duration {
 // watchDeadlineLocked has a running command killed once it has had all of its time.
 func (t *commands) watchDeadlineLocked(c *command) {
 	timeout := time.Duration(c.DeadlineNs - c.StartedNs)
-	left := timeout - t.usedLocked(c)
-	if left <= 0 && left > -silenceGrace {
-		if _, awaits := t.sandbox.awaitsHost(); awaits {
-			left += silenceGrace
-		}
+	overdrawn := c.account.Lost().Overdrawn(timeout)
+	left := timeout - t.usedLocked(c) - overdrawn
+	if left <= 0 && left > -silenceGrace && t.sandbox.awaitsHost() {
+		left += silenceGrace
 	}
 	if left <= 0 {
+		if overdrawn > stall.Tolerated {
+			c.account.Interrupt(keptWaiting)
+		}
 		c.account.Settle()
 		t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+timeout.String())
 		return
@@ -96,6 +100,13 @@ func (c *command) stalled() *api.Stalled {
 	return stalled
 }
 
+// stalledToSave reports a wait for cores as a queue. A host that does not know that cause would take it off the command's time.
+func (c *command) stalledToSave() *api.Stalled {
+	stalled := c.stalled()
+	stalled.QueueUs, stalled.CpuUs = stalled.QueueUs+stalled.CpuUs, 0
+	return stalled
+}
+
 func lostOf(stalled *api.Stalled) stall.Lost {
 	lost := stall.Lost{Interruption: stalled.GetReason()}
 	if stalled != nil {
@@ -109,7 +120,7 @@ func lostOf(stalled *api.Stalled) stall.Lost {
 func causeFields(s *api.Stalled) map[stall.Cause]*int64 {
 	return map[stall.Cause]*int64{
 		stall.Fence: &s.FenceUs, stall.Store: &s.StoreUs, stall.Own: &s.OwnUs,
-		stall.Host: &s.HostUs, stall.Pause: &s.PauseUs, stall.Queue: &s.QueueUs,
+		stall.Host: &s.HostUs, stall.Pause: &s.PauseUs, stall.Queue: &s.QueueUs, stall.CPU: &s.CpuUs,
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -112,9 +111,8 @@ func (r *run) session(pid uint32) session {
 		if group := int(status.Uint("NSpgid", 10)); group > 1 { // to kill(2), 0 and -1 mean more than a group
 			found.groups[group] = true
 		}
-		function, _ := tracee.ReadFile(thread, "wchan")
 		found.threads = append(found.threads, thread)
-		found.busy = found.busy || strings.HasPrefix(status.Get("State"), "R") || awaitsData([]byte(status), []byte(function))
+		found.busy = found.busy || waitOf(thread, status) != stall.Asleep
 	}
 	return found
 }
@@ -335,8 +333,8 @@ func (t *commands) endLocked(c *command) {
 	}
 	t.reviewForksLocked(c.StartedNs)
 	t.reviewDiskLocked()
+	t.reviewAlarmsLocked(c)
 	c.Exit.Stalled = c.stalled()
-	t.reviewAlarmLocked(c)
 	if len(t.marks) > 0 {
 		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)
 	}

@@ -101,7 +101,7 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 		state := proto.CloneOf(c.CommandState)
 		state.Awaited = len(c.readers) > 0 || time.Now().Before(c.awaited)
 		if c.Exit == nil {
-			state.Stalled = c.stalled()
+			state.Stalled = c.stalledToSave()
 			state.EarlierOomKills = t.killsDuring(c)
 			saved.SavedAtUnixNs = time.Now().UnixNano()
 		}

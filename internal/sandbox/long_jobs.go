@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
-	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// A long job gives way to other sandboxes, and gets next to nothing if they want every core. That is our doing, so the time
-// is charged as a queue. And since that would neither stop its own timers nor let our deadline ever come, one that has had
-// under half of what it wanted, and of what they had, has its weight back for a turn. See journal/bug-short-stalls.md.
+// A long job gives way to other sandboxes, and gets next to nothing if they want every core. The meter stops its deadline for that.
+// But that neither stops its own timers nor lets our deadline ever come, so one that has had under half of what it wanted,
+// and of what they had, has its weight back for a turn. See journal/bug-short-stalls.md.
 
 const (
 	longJobInterval = 500 * time.Millisecond
@@ -44,32 +43,30 @@ func (rt *Runtime) watchLongJobs(ctx context.Context) {
 		others := -allCPU
 		allCPU = time.Duration(rt.cfg.Ceiling.CPUMicros()) * time.Microsecond
 		others += allCPU
-		owners := map[*run]*Sandbox{}
+		var known []*run
 		for _, s := range rt.list() {
 			r := s.current()
 			if r == nil || r.jail.Priority() != jail.Background {
 				continue
 			}
-			was, known := before[r]
+			was, seen := before[r]
 			job := longJob{
 				cpu:    time.Duration(r.jail.Cgroup().CPUMicros()) * time.Microsecond,
 				wanted: r.runnable(min(int(s.limits.Cpus), runtime.NumCPU())), turnEnds: was.turnEnds,
 			}
-			if jobs[r] = job; known {
+			if jobs[r] = job; seen {
 				others -= job.cpu - was.cpu
-				owners[r] = s
+				known = append(known, r)
 			}
 		}
-		for r, s := range owners {
+		for _, r := range known {
 			was, job := before[r], jobs[r]
 			wanted := time.Duration(min(was.wanted, job.wanted))
 			if wanted == 0 || last.Add(-elapsed).Before(job.turnEnds) {
 				continue
 			}
 			// Sharing cores with other long jobs, or with its own threads, is no loss.
-			used := job.cpu - was.cpu
-			s.stalls.Charge(stall.Queue, min(wanted*elapsed-used, others)/wanted)
-			if used < min(wanted*elapsed, others)/2 {
+			if job.cpu-was.cpu < min(wanted*elapsed, others)/2 {
 				job.turnEnds = last.Add(longJobTurn)
 				jobs[r] = job
 				go func() { time.AfterFunc(longJobTurn, r.jail.Spare()) }() // which may wait for a thaw

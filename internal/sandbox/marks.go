@@ -67,6 +67,10 @@ func (s *Sandbox) marksFor(since time.Time, sessions []uint32, reason string) (m
 func (t *commands) mark(marks []*Mark) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.markLocked(marks)
+}
+
+func (t *commands) markLocked(marks []*Mark) {
 	// A fault is looked into when it is over, and by then the command that it held up may be too.
 	for _, c := range t.list {
 		marks = slices.DeleteFunc(marks, func(m *Mark) bool { return m.Session == c.Info.Pid && c.hasTold(m) })

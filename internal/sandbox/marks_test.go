@@ -34,14 +34,14 @@ func (b box) settle() {
 
 func (b box) nextIsInterrupted() bool {
 	b.t.Helper()
-	b.commands.mu.Lock()
-	marked := len(b.commands.marks) > 0
-	b.commands.mu.Unlock()
-	exit := b.must(&api.ExecRequest{Script: "true"}).exit
-	if machineStalled(exit) {
-		return marked
+	return b.must(&api.ExecRequest{Script: "true"}).exit.Stalled.GetInterrupted()
+}
+
+func (b box) wantInterrupted(exit *api.Exit, want bool) {
+	b.t.Helper()
+	if exit.Stalled.GetInterrupted() != want {
+		b.t.Fatalf("it ended with %v, and interrupted should be %t", exit.Stalled, want)
 	}
-	return exit.Stalled.GetInterrupted()
 }
 
 func (b box) freezeFor(cause stall.Cause, d time.Duration) {
@@ -228,7 +228,7 @@ func TestADaemonThatStoodStillMarksWhatRanMeanwhile(t *testing.T) {
 	time.Sleep(longFault)
 	y.stalls.Beat()
 	go func() {
-		for ; t.Context().Err() == nil; time.Sleep(stall.BeatInterval) {
+		for ; t.Context().Err() == nil; time.Sleep(stall.Interval) {
 			y.stalls.Beat()
 		}
 	}()

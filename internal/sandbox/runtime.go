@@ -39,6 +39,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
@@ -72,8 +73,8 @@ type Config struct {
 	AdmitCapture func(bytes uint64) (done func(), err error)
 	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. If it refuses, the capture stays untried.
 	AdmitTrial func(bytes uint64) (done func(), ok bool)
-	// DiskSilence, if set, says for how long the disk of Dir has not answered, or zero. Calls do not overlap.
-	DiskSilence func() time.Duration
+	// Disk, if set, is that of Dir. Its owner keeps probing it.
+	Disk *health.Disk
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
 	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
@@ -99,6 +100,7 @@ type Runtime struct {
 	budget   *budget.Pool
 	spool    *spool.Pool
 	stalls   *stall.Tracker
+	health   *health.Monitor
 	grown    hostGrowth
 	// results counts the commands that have ended and are remembered.
 	results atomic.Int64
@@ -129,8 +131,6 @@ type Runtime struct {
 	// silence is longestSilence, but in tests.
 	silence time.Duration
 	began   time.Time
-	// lastOutage is when the host was last fenced, or the store or lazyfs did not answer. It is nil if never.
-	lastOutage atomic.Pointer[time.Time]
 	// waitsForStore is set by WaitForStore.
 	waitsForStore atomic.Bool
 	egressClosed  atomic.Bool
@@ -182,6 +182,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
+	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk})
 	rt.spool = spool.NewPool(spool.Config{Memory: cfg.StreamMemory, Disk: streamDisk * cfg.StreamMemory, Dir: cfg.Dir, AdmitDisk: cfg.AdmitCapture})
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
@@ -201,7 +202,8 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.capacity.Store(limit)
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
-	rt.work.Go(func() { rt.watchOutages(background) })
+	rt.work.Go(func() { rt.health.Run(background) })
+	rt.work.Go(func() { rt.meter(background) })
 	rt.work.Go(func() { rt.watchLongJobs(background) })
 	rt.work.Go(func() { rt.watchThreads(background) })
 	rt.work.Go(func() { rt.guardCeiling(background) })

@@ -69,8 +69,9 @@ type Sandbox struct {
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
-	grown  ownGrowth
-	slowed slowSpell
+	grown ownGrowth
+	gauge gauge
+	late  lateWork
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 	// booting is set while Start restores it.
@@ -188,6 +189,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
+	s.gauge = gauge{at: time.Now(), status: rt.health.Status()}
 	if !opts.Child {
 		chargePause(state.Commands)
 		interruptForWallClock(state.Commands, state.Agenda, time.Now())

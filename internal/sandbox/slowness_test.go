@@ -23,37 +23,38 @@ func (b box) stalledSoFar(id string) *api.Stalled {
 	return c.stalled()
 }
 
-func TestAnAlarmThatKillsACommandDuringASlowStoreInterruptsIt(t *testing.T) {
+// beLate has the sandbox's threads wait for a slow store for a moment, and be charged as the meter would.
+func (b box) beLate() {
+	const late = 100 * time.Millisecond
+	since := time.Now()
+	time.Sleep(late)
+	var threads []seenThread
+	for thread := range b.current().threads() {
+		threads = append(threads, seenThread{process: thread})
+	}
+	b.stalls.Charge(since, stall.Verdict{Cause: stall.Store, Waited: late, Late: late, Reason: stall.SlowStore})
+	b.noteLate(threads)
+}
+
+func TestAnAlarmThatKillsInterruptsACommandThatIsBehind(t *testing.T) {
 	y := newYard(t)
-	for _, during := range []bool{true, false} {
+	y.stop() // the test is the meter
+	for _, behind := range []bool{true, false} {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read; kill -ALRM $$", KeepStdin: true, Background: true})
-		eventually(t, "the store has been slow for long enough", func() bool {
-			time.Sleep(outageInterval)
-			b.chargeSlowStore(outageInterval, nil)
-			b.slowed.mu.Lock()
-			defer b.slowed.mu.Unlock()
-			return b.slowed.watched
-		})
-		if during {
-			b.slowed.mu.Lock()
-			b.slowed.last = time.Now().Add(time.Minute) // however long the command now takes
-			b.slowed.mu.Unlock()
-		} else {
-			time.Sleep(2 * spellGap)
+		for b.beLate(); behind && b.stalls.Lag() < 2*stall.Tolerated; {
+			b.beLate()
 		}
 		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 		exit := b.attach("k").exit
-		b.slowed.mu.Lock()
-		b.slowed.last = time.Time{}
-		b.slowed.mu.Unlock()
 		equal(t, exit.Code, alarmCode)
-		b.wantInterrupted(exit, during)
+		b.wantInterrupted(exit, behind)
 	}
 }
 
 func TestASlowStoreInterruptsOnlyForATimerThatFallsDue(t *testing.T) {
 	y := newYard(t)
+	y.stop() // the test is the meter
 	const python = `python3 -c 'import signal, sys; signal.signal(14, lambda *_: 0); signal.setitimer(0, %s); open("/ready", "w"); sys.stdin.read()'`
 	for name, test := range map[string]struct {
 		script      string
@@ -75,8 +76,7 @@ func TestASlowStoreInterruptsOnlyForATimerThatFallsDue(t *testing.T) {
 			b.must(&api.ExecRequest{Target: key("k"), Script: test.script, KeepStdin: true, Background: true})
 			b.sh("until [ -e /ready ]; do sleep 0.02; done")
 			eventually(t, "the store has been slow for long enough", func() bool {
-				time.Sleep(outageInterval)
-				b.chargeSlowStore(outageInterval, nil)
+				b.beLate()
 				stalled := b.stalledSoFar("k")
 				return stalled.Interrupted || !test.interrupted && stalled.StoreUs > 2e6
 			})
@@ -155,12 +155,8 @@ func TestAStarvedLongJobIsChargedAndGetsATurn(t *testing.T) {
 	long, other := spin(), spin()
 	long.SetPriority(jail.Background)
 	other.SetPriority(jail.Background)
-	time.Sleep(4 * longJobInterval)
-	if queued := long.stalledSoFar("k").QueueUs; queued > 4e5 {
-		t.Errorf("beside another long job it was charged %d us", queued)
-	}
+	eventually(t, "it has been charged", func() bool { return long.stalledSoFar("k").CpuUs > 1e6 })
 	other.SetPriority(jail.Normal)
-	eventually(t, "it has been charged", func() bool { return long.stalledSoFar("k").QueueUs > 0 })
 	eventually(t, "it has its weight back", func() bool { return !givesWay(long) })
 	equal(t, long.stalledSoFar("k").Interrupted, false)
 }

@@ -142,11 +142,8 @@ func (s *Sandbox) watchCopy() (done func()) {
 	return done
 }
 
-// outageSince reports whether the host has been fenced since then, or the store or lazyfs has not answered.
-func (rt *Runtime) outageSince(then time.Time) bool {
-	last := rt.lastOutage.Load()
-	return last != nil && last.After(then)
-}
+// outageSince reports whether the host has been fenced since then, or a part of it has not answered.
+func (rt *Runtime) outageSince(then time.Time) bool { return rt.health.OutageSince(then) }
 
 // leaveBehind makes the sandbox stuck: whatever needs its gate or waits for its programs fails, and its commands' deadlines run on.
 func (s *Sandbox) leaveBehind() (unstuck func()) {

@@ -83,7 +83,7 @@ func TestCapturesEnd(t *testing.T) {
 		if err == nil || refusal == nil || b.whenStuck().Err() == nil {
 			t.Fatalf("the capture gave %v, and a call %v", err, refusal)
 		}
-		if y.lastOutage.Load() == nil { // an overloaded machine may rightly have one
+		if !y.outageSince(time.Time{}) { // an overloaded machine may rightly have one
 			wantKind(t, err, api.Uncapturable)
 			wantKind(t, refusal, api.Uncapturable)
 		}
@@ -92,7 +92,7 @@ func TestCapturesEnd(t *testing.T) {
 		t.Parallel()
 		b := y.create(t, nil)
 		_, waited := b.inFlight(&api.ExecRequest{Target: key("k"), Script: "echo began; read", KeepStdin: true})
-		if stuck(t, b); y.lastOutage.Load() == nil {
+		if stuck(t, b); !y.outageSince(time.Time{}) {
 			wantKind(t, <-waited, api.Uncapturable)
 		}
 		c, err := b.StopWithoutProcesses(t.Context())

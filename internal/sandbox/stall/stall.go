@@ -1,8 +1,11 @@
 // Package stall adds up the time that running commands lose, by cause (rule 9).
 //
-// Whatever holds a sandbox up says so with Begin, on the sandbox's Meter or on the
-// host's Tracker. Each running command has an Account, which is charged for it. A Meter
-// keeps one more for itself, to tell afterwards whether a fault has held the sandbox up.
+// Whatever holds a sandbox up on purpose says so with Begin, on the sandbox's Meter or on the
+// host's Tracker. Every other wait is found by looking at its threads, and judged by Judge.
+// Each running command has an Account, which is charged for both. A Meter keeps one more for
+// itself, to tell afterwards whether a fault has held the sandbox up.
+//
+// Its one clock is that of package time, which tests set with testing/synctest.
 //
 // Invariants:
 //   - An instant is charged to at most one cause: the first, in the order of the
@@ -27,7 +30,7 @@ type Cause int
 const (
 	// Fence: the host cannot renew its term in etcd, so its sandboxes are frozen.
 	Fence Cause = iota
-	// Store: the sandbox waits for a store that does not answer, or is slow.
+	// Store: the sandbox waits for the store.
 	Store
 	// Own: the sandbox is held for what it did itself. Its deadlines run on.
 	Own
@@ -40,8 +43,10 @@ const (
 	Silence
 	// Pause: the sandbox is being captured, or is paused.
 	Pause
-	// Queue: the sandbox waits for its turn, or for cores that it has had to give way on.
+	// Queue: the sandbox waits for its turn.
 	Queue
+	// CPU: the sandbox waits for cores that it is owed.
+	CPU
 
 	none
 )
@@ -63,17 +68,11 @@ func (c Cause) chargedAs() Cause {
 	}
 }
 
-const (
-	// Tolerated is how long faults may hold a command up at a stretch without interrupting it. Those that add up
-	// also interrupt it once they have, over any span, taken that much more time than they have left it.
-	Tolerated = time.Second
-	// LeastSilence is how long a part of the host, or the store, must have been silent for that to be a fault.
-	LeastSilence = 300 * time.Millisecond
-)
-
 // Lost is the time that one command has lost.
 type Lost struct {
 	By [none]time.Duration
+	// Loading is the part of it that a Verdict has called Waited.
+	Loading time.Duration
 	// Interruption is the reason of the first fault that lasted longer than Tolerated, or was given to Interrupt.
 	Interruption string
 }
@@ -87,6 +86,12 @@ func (l Lost) Excused() time.Duration {
 		}
 	}
 	return total
+}
+
+// Overdrawn returns by how much Loading is beyond what may stop a deadline. Without a limit a command
+// that keeps its host loading would never end.
+func (l Lost) Overdrawn(timeout time.Duration) time.Duration {
+	return max(l.Loading-max(timeout, LeastPatience), 0)
 }
 
 type hold struct {
@@ -120,15 +125,6 @@ func (s *scope) BeginAt(since time.Time, cause Cause, reason string) (end func()
 	})
 }
 
-// Held is BeginAt for a wait that was noticed only when it was over.
-func (s *scope) Held(since, until time.Time, cause Cause, reason string) {
-	h := &hold{cause, reason}
-	s.tracker.lock()
-	defer s.tracker.mu.Unlock()
-	s.addLocked(h, since)
-	s.removeLocked(h, until)
-}
-
 func (s *scope) addLocked(h *hold, at time.Time) {
 	for a := range s.accounts {
 		a.chargeLocked(at)
@@ -159,9 +155,6 @@ func NewTracker() *Tracker {
 	t.scope = scope{tracker: t, accounts: map[*Account]struct{}{}}
 	return t
 }
-
-// BeatInterval is how often to call Beat.
-const BeatInterval = 50 * time.Millisecond
 
 // Beat says that this process is running. From the first call on, a silence
 // longer than LeastSilence counts as a stall of the host.
@@ -202,7 +195,7 @@ func (t *Tracker) Stalled(limit time.Duration) (reason string) {
 	now := t.lock()
 	defer t.mu.Unlock()
 	for a := range t.accounts {
-		h := a.meter.inForceLocked()
+		h := a.meter.holdLocked(now)
 		if a != a.meter.own && h.cause.isFault() && a.stretch+now.Sub(a.through) > limit && (reason == "" || h.reason < reason) {
 			reason = h.reason
 		}
@@ -215,6 +208,9 @@ type Meter struct {
 	scope
 	// own is open for as long as the Meter is.
 	own *Account
+	// outage is the one that it waited for at its last look, which was at lookedAt.
+	outage   Outage
+	lookedAt time.Time
 }
 
 // NewMeter returns the Meter of a new sandbox.
@@ -246,9 +242,17 @@ func (m *Meter) TakeStandstill() time.Time {
 
 // Reason says why the sandbox is held up now. It is empty if it is not.
 func (m *Meter) Reason() string {
-	m.tracker.lock()
+	now := m.tracker.lock()
 	defer m.tracker.mu.Unlock()
-	return m.inForceLocked().reason
+	return m.holdLocked(now).reason
+}
+
+// holdLocked is inForceLocked, and takes a wait for an outage to have gone on since the last look.
+func (m *Meter) holdLocked(now time.Time) hold {
+	if m.outage.Reason != "" && now.Sub(m.lookedAt) < Tolerated {
+		return m.inForceLocked(&hold{m.outage.Cause, m.outage.Reason})
+	}
+	return m.inForceLocked()
 }
 
 // Interrupt interrupts the running commands, for something that we did to them, however little time it took.
@@ -260,18 +264,74 @@ func (m *Meter) Interrupt(reason string) {
 	}
 }
 
-// Charge is for time that the running commands have lost a little at a time, and that interrupts nothing.
-// They are charged no more than no hold has taken.
-func (m *Meter) Charge(cause Cause, lost time.Duration) {
+// Await charges a wait for an outage, as far as it is known to have lasted.
+func (m *Meter) Await(o Outage, since, until time.Time) {
+	h := &hold{o.Cause, o.Reason}
 	now := m.tracker.lock()
 	defer m.tracker.mu.Unlock()
+	m.outage, m.lookedAt = o, now
+	m.addLocked(h, since)
+	m.removeLocked(h, until)
+}
+
+// Charge takes a Verdict, that is no fault, on the time since then. Time that a hold has taken is left out.
+func (m *Meter) Charge(since time.Time, v Verdict) {
+	now := m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	m.outage = Outage{}
 	for a := range m.accounts {
-		if m.inForceLocked(a.holds...).cause == none {
-			taken := max(min(lost, a.uncharged+now.Sub(a.through)), 0)
-			a.lost.By[cause] += taken
-			a.uncharged -= taken
+		if m.inForceLocked(a.holds...).cause != none {
+			continue
+		}
+		from := latest(since, a.through, a.paidUntil)
+		room := max(now.Sub(from), 0)
+		waited := min(v.Waited, room)
+		cores := min(v.Cores, room-waited)
+		a.lost.By[v.Cause] += waited
+		a.lost.By[CPU] += cores
+		a.lost.Loading += waited
+		if waited+cores > 0 {
+			a.paidUntil = from.Add(waited + cores)
+		}
+		if v.Reason != "" {
+			a.lag.add(now, min(v.Late, room), v.Reason)
 		}
 	}
+}
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// A lag is how far slow parts have set a command back. A timer of its own may then fire too soon.
+type lag struct {
+	late   time.Duration
+	asOf   time.Time
+	reason string
+}
+
+func (l *lag) at(now time.Time) time.Duration { return max(l.late-now.Sub(l.asOf)/CatchUp, 0) }
+
+func (l *lag) add(now time.Time, late time.Duration, reason string) {
+	*l = lag{max(l.at(now)+late, 0), now, reason}
+}
+
+// Lag returns how late the sandbox is.
+func (m *Meter) Lag() time.Duration {
+	now := m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	return m.own.lag.at(now)
+}
+
+// Behind is Account.Behind for the sandbox as a whole.
+func (m *Meter) Behind() string { return m.own.Behind() }
+
+// Behind returns why the command is late by more than Tolerated, or "".
+func (a *Account) Behind() string {
+	now := a.meter.tracker.lock()
+	defer a.meter.tracker.mu.Unlock()
+	if a.lag.at(now) > Tolerated {
+		return a.lag.reason
+	}
+	return ""
 }
 
 // Charging reports whether the sandbox has a running command.
@@ -300,8 +360,9 @@ type Account struct {
 	// through is how far lost has been counted, and stretch how long faults had lasted by then without a break.
 	through time.Time
 	stretch time.Duration
-	// uncharged is the time up to through that has been charged to no cause.
-	uncharged time.Duration
+	// paidUntil is how far Charge has counted. A hold that reaches back before it adds nothing there.
+	paidUntil time.Time
+	lag       lag
 	// arrears is how much more time the faults that add up have lately taken than they have left.
 	arrears                     time.Duration
 	lastFault, lastInterruption fault
@@ -385,13 +446,11 @@ func (a *Account) chargeLocked(until time.Time) {
 	if elapsed <= 0 {
 		return
 	}
-	a.through = until
 	h := a.meter.inForceLocked(a.holds...)
 	if h.cause != none {
-		a.lost.By[h.cause.chargedAs()] += elapsed
-	} else {
-		a.uncharged += elapsed
+		a.lost.By[h.cause.chargedAs()] += max(until.Sub(latest(a.through, a.paidUntil)), 0)
 	}
+	a.through = until
 	if h.cause.addsUp() {
 		a.arrears += elapsed
 	} else {

@@ -53,7 +53,7 @@ func TestCharges(t *testing.T) {
 					time.Sleep(800 * ms)
 					for range 17 {
 						host.Beat()
-						time.Sleep(BeatInterval)
+						time.Sleep(Interval)
 					}
 				}
 			},
@@ -62,11 +62,31 @@ func TestCharges(t *testing.T) {
 		"no time is charged twice": {
 			func(_ *Tracker, m *Meter) {
 				holdFor(m, Pause, time.Second)
+				since := time.Now().Add(-time.Second)
 				time.Sleep(3 * time.Second)
-				m.Charge(Store, 2*time.Second)
-				m.Charge(Queue, 2*time.Second)
+				m.Charge(since, Verdict{Cause: Store, Waited: 2 * time.Second})
+				m.Charge(since, Verdict{Cores: 2 * time.Second})
 			},
-			by{Pause: time.Second, Store: 2 * time.Second, Queue: time.Second}, false,
+			by{Pause: time.Second, Store: 2 * time.Second, CPU: time.Second}, false,
+		},
+		"nor when a wait turns out to have been for an outage": {
+			func(_ *Tracker, m *Meter) {
+				since := time.Now()
+				time.Sleep(300 * ms)
+				m.Charge(since, Verdict{Cause: Store, Waited: 300 * ms})
+				time.Sleep(701 * ms)
+				m.Await(Outage{Cause: Store, Reason: "out"}, since, time.Now())
+			},
+			by{Store: 1001 * ms}, true,
+		},
+		"a silence costs what it lasted, however late its sandbox is looked at": {
+			func(_ *Tracker, m *Meter) {
+				since := time.Now()
+				time.Sleep(time.Minute)
+				m.Await(Outage{Cause: Silence, Reason: "out"}, since, since.Add(500*ms))
+				time.Sleep(time.Minute)
+			},
+			by{Host: 500 * ms}, false,
 		},
 		"faults in a row make one stretch": {
 			func(host *Tracker, m *Meter) {

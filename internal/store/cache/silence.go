@@ -17,8 +17,6 @@ const (
 	// A read whose bytes arrive over more than slowTransfer shows that the link is full. That drops packets, so for
 	// fullLife some connection may be waiting to send again, while the store does nothing wrong.
 	slowTransfer, fullLife = 500 * time.Millisecond, 3 * time.Second
-	// A store of the least speed ends each read within longestRead, or else sends leastRate bytes a second.
-	longestRead, leastRate = 250 * time.Millisecond, 16 << 20
 )
 
 // StoreWaits says how long reads wait for the store. Time in the cache's own queues does not count.
@@ -33,8 +31,8 @@ type StoreWaits struct {
 	LinkFull bool
 	// Oldest is the age of the oldest read that is under way.
 	Oldest time.Duration
-	// Bytes is how many have ever arrived.
-	Bytes int64
+	// Bytes is how many have ever arrived, and Reads how many have ever ended.
+	Bytes, Reads int64
 }
 
 // Join returns the waits of two caches that read from one store.
@@ -42,16 +40,8 @@ func (w StoreWaits) Join(other StoreWaits) StoreWaits {
 	return StoreWaits{
 		Silent: max(w.Silent, other.Silent), Answered: max(w.Answered, other.Answered), LinkFull: w.LinkFull || other.LinkFull,
 		Oldest: max(w.Oldest, other.Oldest), Bytes: w.Bytes + other.Bytes, Doubted: max(w.Doubted, other.Doubted),
+		Reads: w.Reads + other.Reads,
 	}
-}
-
-// Excess returns how much of the time since an earlier look a store of the least speed would have saved. No reader can
-// raise that by reading more.
-func (w StoreWaits) Excess(earlier StoreWaits, elapsed time.Duration) time.Duration {
-	if w.Oldest <= longestRead {
-		return 0
-	}
-	return max(elapsed-time.Duration(float64(w.Bytes-earlier.Bytes)/leastRate*float64(time.Second)), 0)
 }
 
 // Outage returns for how long some part of the store has not answered. That is zero if the link is full, or if the store is
@@ -70,8 +60,8 @@ type storeReads struct {
 	open map[*blob.Progress]time.Time // when each began
 	// doubts has when each read that is trying again after bad replies had its first.
 	doubts []time.Time
-	// bytes are those of the reads that have ended.
-	bytes int64
+	// ended counts the reads that have, and bytes are theirs.
+	ended, bytes int64
 	// Every read since failingSince has failed, the last one at lastFailure.
 	failingSince, lastFailure time.Time
 	// answers is in order of time. Each waited longer than all that follow it.
@@ -130,6 +120,7 @@ func (r *storeReads) end(progress *blob.Progress, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.open, progress)
+	r.ended++
 	r.bytes += progress.Bytes()
 	if answered {
 		r.lastFailure = time.Time{}
@@ -152,7 +143,7 @@ func (c *Cache) StoreWaits() (waits StoreWaits) {
 	if len(r.doubts) > 0 {
 		waits.Doubted = time.Since(r.doubts[0])
 	}
-	waits.Bytes = r.bytes
+	waits.Bytes, waits.Reads = r.bytes, r.ended
 	for progress, began := range r.open {
 		waits.Silent, waits.Oldest = max(waits.Silent, progress.Silence()), max(waits.Oldest, time.Since(began))
 		waits.Bytes += progress.Bytes()

@@ -66,18 +66,3 @@ func TestABusyStoreIsNoOutage(t *testing.T) {
 		})
 	}
 }
-
-func TestOnlyTheWaitBeyondTheLeastSpeedIsExcess(t *testing.T) {
-	for want, waits := range map[time.Duration]StoreWaits{
-		0:                      {Oldest: longestRead},
-		time.Second:            {Oldest: time.Minute},
-		750 * time.Millisecond: {Oldest: time.Minute, Bytes: leastRate / 4},
-	} {
-		if got := waits.Excess(StoreWaits{}, time.Second); got != want {
-			t.Errorf("%+v: got %v, want %v", waits, got, want)
-		}
-	}
-	if got := (StoreWaits{Oldest: time.Minute, Bytes: 2 * leastRate}).Excess(StoreWaits{}, time.Second); got != 0 {
-		t.Errorf("a long queue at a fast store: got %v", got)
-	}
-}

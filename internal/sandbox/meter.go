@@ -1,0 +1,126 @@
+package sandbox
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/health"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// This is the one meter of the time that sandboxes lose without being held on purpose (rule 9). Their threads say who waits,
+// package health says how what they wait for is doing, and stall.Judge gives the verdict. See journal/one-meter.md.
+
+// threadInterval keeps the looks at a sandbox with very many threads to about a twentieth of a core.
+const threadInterval = 500 * time.Microsecond
+
+// A gauge is what the meter knows of one sandbox, as of its last look. Only the meter's loop uses it.
+type gauge struct {
+	at     time.Time
+	status *health.Status
+	look   stall.Look
+	// waitingSince is when the present run of looks that have found it waiting began.
+	waitingSince time.Time
+	run          *run
+	threads      threadWatch
+}
+
+// waiters counts the threads of all sandboxes that wait for each part.
+type waiters struct{ store, disk int }
+
+// Health reports on the host's parts.
+func (rt *Runtime) Health() *health.Monitor { return rt.health }
+
+func (rt *Runtime) meter(ctx context.Context) {
+	var all waiters
+	var standstills int
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-rt.health.Ticks():
+		}
+		sandboxes := rt.list()
+		if count := rt.stalls.Standstills(); count != standstills {
+			standstills = count
+			for _, s := range sandboxes {
+				s.reviewStandstill()
+			}
+		}
+		var next waiters
+		for _, s := range sandboxes {
+			if status := rt.health.Status(); s.isDueForALook(status) {
+				s.measure(status, all)
+			}
+			next.store += s.gauge.look.Loading()
+			next.disk += s.gauge.look.Writing()
+		}
+		all = next
+	}
+}
+
+func (s *Sandbox) isDueForALook(status *health.Status) bool {
+	g := &s.gauge
+	elapsed := time.Since(g.at)
+	if elapsed < time.Duration(len(g.threads.threads))*threadInterval {
+		return false
+	}
+	// A disk is often slow for a moment, and costs a job nothing until that has lasted.
+	troubled := status.Outage.Reason != "" || status.Store.Slow
+	return elapsed >= stall.JobInterval || troubled || g.look.Waiting() > 0 || s.stalls.Charging()
+}
+
+// measure looks at the sandbox, and charges it for the time since the last look.
+func (s *Sandbox) measure(status *health.Status, all waiters) {
+	g, r, now := &s.gauge, s.current(), time.Now()
+	since, conditions := g.at, status.Since(g.status)
+	conditions.Store.Waiting, conditions.Disk.Waiting = all.store, all.disk
+	if r != g.run {
+		g.run, g.threads = r, threadWatch{}
+	}
+	look := stall.Look{Elapsed: now.Sub(since)}
+	if r != nil {
+		look = g.threads.look(r, now, look.Elapsed)
+		look.CPUs = min(int(s.limits.Cpus), runtime.NumCPU())
+		if r.jail.Priority() == jail.Throttled { // by its own doing
+			look.Delayed = 0
+		}
+	}
+	look.Restoring = s.restoring()
+	if g.look.Waiting() == 0 && !g.look.Restoring {
+		g.waitingSince = since
+	}
+	g.at, g.status, g.look = now, status, look
+
+	verdict := stall.Judge(look, conditions)
+	var waiting []seenThread
+	if (verdict.Fault || verdict.Late > 0) && r != nil && !look.Restoring && !r.jail.Frozen() { // frozen threads may only seem to wait
+		waiting = g.threads.waiters(r)
+	}
+	if verdict.Fault {
+		began := later(g.waitingSince, status.Outage.Since)
+		s.stalls.Await(status.Outage, began, status.At)
+		s.markHeldUp(began, sessionsOf(waiting))
+		return
+	}
+	s.stalls.Charge(since, verdict)
+	if verdict.Late > 0 {
+		s.noteLate(waiting)
+	}
+}
+
+func sessionsOf(threads []seenThread) (sessions []uint32) {
+	for _, t := range threads {
+		sessions = append(sessions, t.session)
+	}
+	return sessions
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
