@@ -284,7 +284,9 @@ type Failure struct {
 	// With INTERRUPTED: the failure that the command would have had otherwise, if any.
 	Otherwise *Failure `protobuf:"bytes,21,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
 	// With UNAVAILABLE: the sandbox is paused with `hold`. Retry for as long as it takes.
-	OnHold        bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	OnHold bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	// With UNAVAILABLE: a program of the sandbox is in the way, so the wait is no fault of the cluster.
+	Own           bool `protobuf:"varint,50,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *Failure) GetOtherwise() *Failure {
 func (x *Failure) GetOnHold() bool {
 	if x != nil {
 		return x.OnHold
+	}
+	return false
+}
+
+func (x *Failure) GetOwn() bool {
+	if x != nil {
+		return x.Own
 	}
 	return false
 }
@@ -4512,7 +4521,7 @@ type Stalled struct {
 	QueueUs int64 `protobuf:"varint,4,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
 	// Its sandbox was being captured, or was paused.
 	PauseUs int64 `protobuf:"varint,5,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
-	// Its sandbox was held for what it did itself.
+	// Its sandbox was held for what it did itself, or a program there kept it from starting.
 	OwnUs int64 `protobuf:"varint,6,opt,name=own_us,json=ownUs,proto3" json:"own_us,omitempty"`
 	// Its threads waited for cores, while it had fewer than its cpus.
 	CpuUs int64 `protobuf:"varint,50,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
@@ -5748,7 +5757,7 @@ var File_api_yard_proto protoreflect.FileDescriptor
 const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/yard.proto\x12\vforkyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xc9\x04\n" +
+	"\x05Empty\"\xdb\x04\n" +
 	"\aFailure\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.forkyard.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
@@ -5757,7 +5766,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05saved\x18\x04 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12%\n" +
 	"\x04exit\x18\x14 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x122\n" +
 	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\x12\x17\n" +
-	"\aon_hold\x18\x16 \x01(\bR\x06onHold\"\x9a\x02\n" +
+	"\aon_hold\x18\x16 \x01(\bR\x06onHold\x12\x10\n" +
+	"\x03own\x182 \x01(\bR\x03own\"\x9a\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\x0f\n" +

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -351,6 +352,9 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 		if !record.Paused() || record.PausedBy(req.Key) || !changes && g.ledger.AdmitRewrite(record) != nil {
 			others = append(others, record)
 			continue
+		}
+		if record.Displaced {
+			record.AskedAt = time.Now()
 		}
 		record.OnHold, record.Displaced = record.OnHold || req.Hold, false
 		record.NoteIdleCall(req.Key)

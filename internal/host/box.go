@@ -178,8 +178,10 @@ func startOptions(record *ledger.Sandbox) sandbox.Options {
 	// Only a pause saves a sandbox under no name. Any other state is also its
 	// relatives', and the calls made to it are not theirs.
 	options := sandbox.Options{ID: record.ID, Spec: record.Spec, Child: record.Saved.GetSnapshot() != ""}
-	if record.Displaced {
-		options.Displaced = time.Since(record.Saved.GetAt().AsTime())
+	if saved := record.Saved.GetAt().AsTime(); record.Displaced {
+		options.Displaced = time.Since(saved)
+	} else if record.AskedAt.After(saved) {
+		options.Displaced = record.AskedAt.Sub(saved)
 	}
 	return options
 }

@@ -141,7 +141,7 @@ func (s *Sandbox) encode() ([]byte, error) {
 		Parent: s.Parent, Line: s.Line, Incarnation: string(s.Incarnation), Epoch: s.Epoch, Generation: s.Generation, AcceptedGeneration: s.acceptedGeneration,
 		Failed: s.Failed, Destroyed: s.Destroyed, Displaced: s.Displaced, Saved: s.Saved, LastKey: s.LastKey,
 		PauseKey: s.PauseKey, ResumeKey: s.ResumeKey, OnHold: s.OnHold, IdleKeys: s.earlierKeys, Starting: s.Starting, OpenFileBytes: s.OpenFileBytes,
-		FromBackup: s.FromBackup, RunsOnRoot: slices.Equal(s.Running, s.Root.Packs),
+		AskedAt: encodeTime(s.AskedAt), FromBackup: s.FromBackup, RunsOnRoot: slices.Equal(s.Running, s.Root.Packs),
 	}
 	if !m.RunsOnRoot {
 		m.Running = encodePacks(s.Running)
@@ -171,6 +171,7 @@ func decodeSandbox(p kv.Pair) (*Sandbox, error) {
 		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation, acceptedGeneration: m.AcceptedGeneration,
 		Failed: m.Failed, Destroyed: m.Destroyed, Displaced: m.Displaced, Saved: m.Saved, LastKey: m.LastKey, Running: running,
 		FromBackup: m.FromBackup, PauseKey: m.PauseKey, ResumeKey: m.ResumeKey, OnHold: m.OnHold, earlierKeys: m.IdleKeys, bytes: int64(len(p.Value)), Starting: m.Starting, OpenFileBytes: m.OpenFileBytes,
+		AskedAt: decodeTime(m.AskedAt),
 	}
 	s.landed(p.Rev)
 	return s, nil

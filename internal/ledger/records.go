@@ -55,6 +55,8 @@ type Sandbox struct {
 	Destroyed bool
 	// Displaced says that its host paused it unasked, in a drain or to free its disk. No client will think to resume it.
 	Displaced bool
+	// AskedAt is when a client last paused it while it was displaced.
+	AskedAt time.Time
 	// OnHold says that only an explicit resume ends its last pause. It means nothing unless the sandbox is paused.
 	OnHold bool
 

@@ -50,6 +50,7 @@ type commands struct {
 	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
 	forks      forkCounts
+	debt       debt
 	// markedFiles goes by inode, and is not saved.
 	markedFiles map[uint64]markedFile
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
@@ -132,6 +133,7 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 
 func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
+	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {

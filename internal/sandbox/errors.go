@@ -150,7 +150,9 @@ func fileError(path string, err error) error {
 	case unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN, unix.EINTR, unix.ENOTCONN, unix.ESTALE:
 		kind = api.Unavailable
 	}
-	return api.Errorf(kind, "%s: %v", path, errno)
+	failure := api.FailureOf(api.Errorf(kind, "%s: %v", path, errno))
+	failure.Own = errno == unix.EAGAIN // a program has a lease on the file
+	return failure.Err()
 }
 
 func isAny(err error, targets ...error) bool {

@@ -45,6 +45,9 @@ func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, send func(*api
 		// A command that runs for long can outlast its key.
 		c := s.commands.find(id)
 		if c == nil || !c.Keyed {
+			if err := s.catchUp(ctx); err != nil {
+				return err
+			}
 			if err := s.once(ctx, execKey(id), func(r *run) error { return s.spawn(r, id, req) }); err != nil {
 				return err
 			}
@@ -152,7 +155,10 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	if err == nil {
 		var stuck atomic.Bool
 		program.OnStuck = func() { stuck.Store(true) }
+		ownDelay, started := r.jail.TimeOwnDelay()
+		defer started()
 		program.OnStart = func(pid int) {
+			c.Stalled = &api.Stalled{OwnUs: ownDelay().Microseconds()}
 			if stuck.Load() {
 				c.Failure = &api.Failure{Kind: api.CommandTimeout, Message: "the command was killed, as another process of the sandbox kept it from starting"}
 			}

@@ -52,6 +52,9 @@ func (s *Sandbox) fileCall(ctx context.Context, key, name string, f func(root ro
 		return err
 	}
 	return s.call(ctx, func(ctx context.Context) error {
+		if err := s.catchUp(ctx); err != nil {
+			return err
+		}
 		return s.once(ctx, key, func(*run) error {
 			err := f(s.files(), name)
 			if errors.Is(err, unix.EIO) {

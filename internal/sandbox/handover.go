@@ -93,7 +93,7 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 	t.reviewDiskLocked()
 	saved = &CommandTable{
 		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
-		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks),
+		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks), OwedNs: int64(t.debt.left(t.now())),
 	}
 	var unfollowed []savedPart
 	now, staleRoom := t.now(), uint64(keptStaleOutput)

@@ -171,22 +171,6 @@ func (s *Sandbox) reviewAgenda() {
 	}
 }
 
-// reviewDisplacement marks the jobs that were at work when their host put the sandbox aside. Its clocks have stood still, but its
-// caller does not know that, and expects the work done. One who was waiting for a command has had it back as soon as could be.
-func (s *Sandbox) reviewDisplacement(away time.Duration, table *CommandTable) {
-	if away <= stall.Tolerated {
-		return
-	}
-	sessions := slices.Clone(s.agenda.GetBusySessions())
-	for _, c := range table.GetCommands() {
-		if c.Exit == nil && c.Awaited {
-			return
-		}
-		sessions = slices.DeleteFunc(sessions, func(session uint32) bool { return c.Exit == nil && session == c.Info.Pid })
-	}
-	s.commands.mark(s.marksFor(time.Now(), sessions, "its host moved it to storage, where it stood still until this call"))
-}
-
 // reviewStandstill marks what has run since the daemon stood still, as it may have had to wait for that.
 // It must come before we make anything in the sandbox run.
 func (s *Sandbox) reviewStandstill() {

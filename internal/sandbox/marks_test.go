@@ -142,23 +142,6 @@ func testMarks(t *testing.T, y *yard) {
 			equal(t, b.nextIsInterrupted(), true)
 			check(t, read(b, "/job"))
 		},
-		"AreLeftOnWorkThatItsHostHasPutAside": func(t *testing.T) {
-			for _, test := range []struct {
-				job     string
-				away    time.Duration
-				notices bool
-			}{{"while True: pass", time.Minute, true}, {"while True: pass", 0, false}, {"time.sleep(1000)", time.Hour, false}} {
-				b := y.create(t, nil)
-				if b.leave("", test.job); test.away == time.Hour {
-					b.settle()
-				}
-				c, err := b.Stop(t.Context())
-				check(t, err)
-				b.Destroy()
-				equal(t, y.start(t, c.Root, Options{Displaced: test.away}).nextIsInterrupted(), test.notices)
-				c.Release()
-			}
-		},
 		"AreNotEarned": func(t *testing.T) {
 			b := napping(t)
 			b.freezeFor(stall.Own, longFault)

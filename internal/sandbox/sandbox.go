@@ -43,7 +43,7 @@ type Options struct {
 	Child bool
 	// FilesOnly leaves out the state's processes and commands, for one that cannot be restored. Warnings says so.
 	FilesOnly bool
-	// Displaced is how long ago its host paused it, if no client has asked for that.
+	// Displaced is for how long it has been paused with no client having asked for that.
 	Displaced time.Duration
 
 	// trial has the start end in errRebuilt, just before the programs would run.

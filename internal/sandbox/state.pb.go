@@ -423,6 +423,8 @@ type CommandTable struct {
 	OldKeys  uint64  `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
 	AgedAtNs int64   `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
 	Marks    []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	// How long its jobs have stood still unknown to their caller, and have yet to make up.
+	OwedNs int64 `protobuf:"varint,50,opt,name=owed_ns,json=owedNs,proto3" json:"owed_ns,omitempty"`
 	// The wall clock at the capture, if a command was running. It tells how long a pause was.
 	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
 	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
@@ -509,6 +511,13 @@ func (x *CommandTable) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *CommandTable) GetOwedNs() int64 {
+	if x != nil {
+		return x.OwedNs
+	}
+	return 0
 }
 
 func (x *CommandTable) GetSavedAtUnixNs() int64 {
@@ -972,7 +981,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xd8\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xf1\x02\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -982,7 +991,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
 	"\n" +
 	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12,\n" +
-	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12'\n" +
+	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12\x17\n" +
+	"\aowed_ns\x182 \x01(\x03R\x06owedNs\x12'\n" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +

@@ -17,6 +17,8 @@ const (
 	// Between the two lies more than the second for which a host may stand still without an interruption.
 	askAhead, abortAhead = 1500 * time.Millisecond, 250 * time.Millisecond
 	leastExcuse          = time.Second
+	// Sharing a host excuses only if it has taken one part in sharingShare of the time. Else no long command would ever time out.
+	sharingShare = 10
 )
 
 // lastWords is how long a gateway that stops gives the streams of commands to say so. To the SDKs a cut one is a timeout.
@@ -44,6 +46,14 @@ func excused(lost *api.Stalled) time.Duration {
 	return lost.Total() - time.Duration(lost.GetOwnUs())*time.Microsecond
 }
 
+// sharing returns what a command has lost as any may on a healthy host: to neighbours' use of the cores, and to loading.
+func sharing(lost *api.Stalled) time.Duration {
+	if lost.GetInterrupted() {
+		return 0
+	}
+	return time.Duration(lost.GetCpuUs()+lost.GetStoreUs()+lost.GetHostUs()) * time.Microsecond
+}
+
 // timed returns out, which then notes the delay.
 func (f *following) timed(out client.Output) client.Output {
 	tell := out.Started
@@ -51,6 +61,8 @@ func (f *following) timed(out client.Output) client.Output {
 		delay := time.Since(f.arrived)
 		if f.joins {
 			delay -= excused(started.Stalled)
+		} else {
+			delay -= time.Duration(started.Stalled.GetOwnUs()) * time.Microsecond
 		}
 		f.delay.CompareAndSwap(0, int64(delay))
 		tell(started)
@@ -105,6 +117,9 @@ func (g *guest) excuse(ctx context.Context, f *following) string {
 	for stream.Receive() {
 		if started := stream.Msg().GetStarted(); started != nil {
 			lost := time.Duration(f.delay.Load()) + excused(started.Stalled)
+			if shared := sharing(started.Stalled); shared < time.Since(f.arrived)/sharingShare {
+				lost -= shared
+			}
 			if lost < leastExcuse {
 				return ""
 			}

@@ -129,15 +129,17 @@ func (j *Jail) killStuckChild(onStuck func()) (done func()) {
 	return func() { over.Store(true); timer.Stop() }
 }
 
+// stuckPatience is how many looks a program may keep a child waiting for.
+const stuckPatience = 3
+
 // isStuck reports whether a process has been stopped, or is still waiting in an open for a lease to be
 // given up or for the other end of a FIFO. Its other waits are for us, or for the disk.
 func isStuck(pid string, looks int) bool {
-	const patience = 3
 	status, _ := os.ReadFile("/proc/" + pid + "/status") // one that has ended is not stuck
 	function, _ := os.ReadFile("/proc/" + pid + "/wchan")
 	sleepsIn := func(name string) bool { return bytes.Contains(function, []byte(name)) }
 	return bytes.Contains(status, []byte("\nState:\tT")) ||
-		looks >= patience && (sleepsIn("break_lease") || sleepsIn("wait_for_partner") || sleepsIn("fifo_open"))
+		looks >= stuckPatience && (sleepsIn("break_lease") || sleepsIn("wait_for_partner") || sleepsIn("fifo_open"))
 }
 
 // Signal sends a signal as kill(2) in the jail would: a negative pid is a group.

@@ -17,6 +17,8 @@ const (
 	CatchUp = 20
 	// LeastPatience is how long loading may stop a deadline in all, if that is more than the timeout itself.
 	LeastPatience = time.Minute
+	// LongestCatchUp bounds how long a call waits for jobs that have stood still since their host put them aside.
+	LongestCatchUp = time.Minute
 
 	// LeastSilence is how long the daemon or the store must have been silent for that to be an outage.
 	LeastSilence = 300 * time.Millisecond

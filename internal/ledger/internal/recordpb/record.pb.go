@@ -142,6 +142,7 @@ type Sandbox struct {
 	Starting           bool     `protobuf:"varint,72,opt,name=starting,proto3" json:"starting,omitempty"`
 	OpenFileBytes      uint64   `protobuf:"varint,73,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
 	FromBackup         bool     `protobuf:"varint,74,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	AskedAt            int64    `protobuf:"varint,50,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -363,6 +364,13 @@ func (x *Sandbox) GetFromBackup() bool {
 		return x.FromBackup
 	}
 	return false
+}
+
+func (x *Sandbox) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
 }
 
 // Snapshot is a snapshot or an image.
@@ -961,7 +969,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xb2\a\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xcd\a\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -995,7 +1003,8 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\bstarting\x18H \x01(\bR\bstarting\x12&\n" +
 	"\x0fopen_file_bytes\x18I \x01(\x04R\ropenFileBytes\x12\x1f\n" +
 	"\vfrom_backup\x18J \x01(\bR\n" +
-	"fromBackup\x1a9\n" +
+	"fromBackup\x12\x19\n" +
+	"\basked_at\x182 \x01(\x03R\aaskedAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +

@@ -126,6 +126,8 @@ class Trial:
         self.yard = AsyncClient()
         self._labels = {name: value[:200] for name, value in labels.items()}
         self._delays = Delays()
+        #: What its commands have lost to sharing a healthy host, and since when.
+        self._sharing, self._timed_from = 0.0, time.monotonic()
         self._was_cancelled = False
         self._first_epoch = 0
 
@@ -152,6 +154,7 @@ class Trial:
         if argv and not checks:
             await self._start_unchecked(argv)
         self._delays = self.yard._transport.delays = Delays()  # no time limit has run so far
+        self._sharing, self._timed_from = 0.0, time.monotonic()
 
     async def stop(self, *, keep: bool = False) -> None:
         """Destroys the sandbox, or pauses it for a later look."""
@@ -310,7 +313,9 @@ class Trial:
         was_paused = info.state != "live" or not info.saved.snapshot or info.epoch != self._first_epoch
         while abandoned and not was_paused:
             await self._count_abandoned(abandoned.pop())
-        if was_paused or self._delays.seconds > 1:
+        # Sharing counts only from a tenth of the time on. Else no long trial would ever time out.
+        sharing = self._sharing if self._sharing > (time.monotonic() - self._timed_from) / 10 else 0
+        if was_paused or self._delays.seconds + sharing > 1:
             raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
         self._was_cancelled = False
 
@@ -325,10 +330,16 @@ class Trial:
 
     def _count(self, report: _wire.Message) -> None:
         """Adds what an Exit or a Started says that its command has lost."""
-        self._count_result(_wire.result(report, b"", b""))
+        result = _wire.result(report, b"", b"")
+        if report.get("stalled", {}).get("interrupted"):
+            self._delays.seconds += result.stalled - result.stalled_by.get("own", 0)
+        else:
+            self._count_result(result)
 
     def _count_result(self, result: Result) -> None:
-        self._delays.seconds += result.stalled - result.stalled_by.get("own", 0)
+        sharing = sum(result.stalled_by.get(cause, 0) for cause in ("cpu", "store", "host"))
+        self._sharing += sharing
+        self._delays.seconds += result.stalled - sharing - result.stalled_by.get("own", 0)
 
     async def exec(
         self,

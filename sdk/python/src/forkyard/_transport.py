@@ -68,6 +68,8 @@ class Delays:
 
     def __init__(self) -> None:
         self.seconds = 0.0
+        #: What calls have waited for their sandboxes' own programs, which is not lost.
+        self.own = 0.0
         #: The commands whose callers were cancelled, and so never heard what those had lost.
         self.abandoned: list[str] = []
 
@@ -98,7 +100,9 @@ class Attempts:
         if self._since is not None and now - self._since >= self._patience:
             raise error
         pause = max(error.retry_after, self._backoff * self._jitter.uniform(0.5, 1))
-        if self._delays:
+        if self._delays and error._own:
+            self._delays.own += pause
+        elif self._delays:
             self._delays.seconds += pause
         await asyncio.sleep(pause)
         self._backoff = min(2 * self._backoff, 1.0)

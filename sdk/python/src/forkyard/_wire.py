@@ -129,6 +129,7 @@ def failure(message: Message) -> errors.ForkyardError:
     )
     error._exit = message.get("exit")
     error._on_hold = message.get("onHold", False)
+    error._own = message.get("own", False)
     return error
 
 

@@ -118,7 +118,8 @@ class AsyncCommand:
                             # From here on a retry must find this very state, or it would run the command again.
                             target["generation"] = self._generation = self._sandbox._observe(event["started"])
                             if transport.delays and self.pid is None:
-                                transport.delays.waited_since(self._made)
+                                own = int(event["started"].get("stalled", {}).get("ownUs", 0)) / 1e6
+                                transport.delays.waited_since(self._made + own)
                             self.pid = event["started"].get("pid", 0)
                             request = {**request, "begun": True}
                             for stream in _STREAMS:

@@ -293,12 +293,13 @@ class AsyncSandbox:
 
     @contextmanager
     def _counting_delay(self, method: str) -> Iterator[None]:
-        began = time.monotonic()
+        delays = self._transport.delays
+        began = time.monotonic() - (delays.own if delays else 0)
         try:
             yield
         finally:
-            if self._transport.delays and method in _PROMPT_CALLS:
-                self._transport.delays.waited_since(began)
+            if delays and method in _PROMPT_CALLS:
+                delays.waited_since(began + delays.own)
 
     @contextmanager
     def _noting_loss(self, target: Message) -> Iterator[None]:

@@ -221,8 +221,8 @@ class Result:
     signal: int = 0
     #: The id of the snapshot that `exec(snapshot=True)` took.
     snapshot: str | None = None
-    #: The seconds that it lost, by cause: "fence", "store", "host", "queue", "pause" or "own". Its timeout stood
-    #: still for all but "own", which is when the sandbox was held for what it did itself.
+    #: The seconds that it lost, by cause: "fence", "store", "host", "cpu", "queue", "pause" or "own".
+    #: Its timeout stood still for all but "own", which is when the sandbox was held for what it did itself.
     stalled_by: dict[str, float] = field(default_factory=dict, compare=False)
     #: How many of the sandbox's processes were killed at its memory limit meanwhile.
     oom_kills: int = 0

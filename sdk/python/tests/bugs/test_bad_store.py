@@ -95,7 +95,6 @@ def test_damage_to_one_snapshot_fails_no_other_sandbox(cluster):
     expect("after damage to another snapshot", outcome(box.exec, ASK, timeout=60), "done")
 
 
-@pytest.mark.bug("BC-7", "the store gave bad replies", sometimes=True)
 def test_a_lost_pack_interrupts_no_neighbour(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))

@@ -234,7 +234,6 @@ print("holds 200 MiB", flush=True); os._exit(0)"""
 
 
 @pytest.mark.timeout(400)
-@pytest.mark.bug("HO-7", "after an offload: CommandTimeout", sometimes=True)
 def test_workers_that_read_offloaded_memory_again_and_again_are_not_scored(cluster):
     program = """heap = os.urandom(100 << 20)
 midway()

@@ -19,11 +19,6 @@ from .rig import ASK, BINARY, children, control, expect, keeper, outcome, sh, un
 pytestmark = [pytest.mark.known, pytest.mark.timeout(900)]
 
 
-#: A host that is slow to stop lets the job finish.
-STILL_SCORED = pytest.mark.bug("TC-9", r"after its host was shut down: .*No such file.* \[exit 1\]", sometimes=True)
-
-
-@STILL_SCORED
 def test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored(cluster):
     yard = cluster.start()
 
@@ -39,9 +34,7 @@ def test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored(cluster):
     expect("after its host was shut down", got, "built", "excused")
 
 
-@pytest.mark.parametrize(
-    "how", ["&", pytest.param("start", marks=STILL_SCORED), pytest.param("& and a pause", marks=STILL_SCORED)]
-)
+@pytest.mark.parametrize("how", ["&", "start", "& and a pause"])
 def test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored(cluster, how):
     job = "touch /began; python3 -c 'import time\nwhile time.process_time() < 3: pass'; echo built >/result"
     yard = cluster.start()
@@ -183,7 +176,6 @@ def test_an_e2b_template_keeps_the_start_command_of_its_base(yard):
     )
 
 
-@pytest.mark.bug("UK-10", "after it has delayed its own start: excused")
 def test_a_sandbox_earns_no_excuse_by_delaying_its_commands_start(yard):
     lease = """import fcntl, os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO]); time.sleep(1)

@@ -40,7 +40,6 @@ def reader(cluster, command):
     return read
 
 
-@pytest.mark.bug("CHK-1", r"at 20 Mbit/s: \[exit 124\]")
 def test_a_timer_that_falls_due_after_a_slow_store_has_done_is_not_scored(cluster):
     read = reader(cluster, "timeout 20 sh -c 'cat /data >/dev/null; sleep 14; echo read'")
     control(read(None), "read")
@@ -55,7 +54,6 @@ def test_an_alarm_with_no_handler_is_not_scored_while_the_store_is_slow(cluster)
     expect("at 20 Mbit/s", read("slow"), "read", "excused")
 
 
-@pytest.mark.bug("CHK-1", "at 20 Mbit/s: failed")
 def test_an_alarm_that_kills_a_child_is_not_scored_while_the_store_is_slow(cluster):
     child = "import signal; signal.alarm(5); open('/data', 'rb').read(); print('read')"
     read = reader(cluster, f'exec 2>/dev/null; python3 -Sc "{child}" || echo failed')
@@ -63,7 +61,6 @@ def test_an_alarm_that_kills_a_child_is_not_scored_while_the_store_is_slow(clust
     expect("at 20 Mbit/s", read("slow"), "read", "excused")
 
 
-@pytest.mark.bug("CHK-1", "beside 15 readers: CommandTimeout", sometimes=True)  # a busy machine slows the store too
 def test_a_wait_for_a_store_that_neighbours_keep_busy_is_not_scored(cluster):
     read = "cat /data >/dev/null && echo read"
     store = Endpoint({})
@@ -78,7 +75,6 @@ def test_a_wait_for_a_store_that_neighbours_keep_busy_is_not_scored(cluster):
     expect("beside 15 readers", got, "read", "excused")
 
 
-@pytest.mark.bug("KN-8", "with four times the time that it needs: CommandTimeout", sometimes=True)
 def test_very_short_stalls_add_up_to_an_excuse(cluster):
     """A busy machine may stretch a stall until it counts."""
     lookups = ["python3", "-c", "import os\nfor i in range(20000): os.path.exists(f'/usr/lib/{os.getpid()}-{i}')"]
@@ -98,7 +94,6 @@ def test_very_short_stalls_add_up_to_an_excuse(cluster):
     expect("with four times the time that it needs", got, "", "excused")
 
 
-@pytest.mark.bug("RS-3", "on a slow disk: CommandTimeout", sometimes=True)  # as may one of the disk's
 def test_a_slow_disk_is_not_scored(cluster):
     write = "dd if=/dev/zero of=/data bs=4k count=4000 oflag=direct status=none"
     volume = cluster.volume("hosts", 6000)
@@ -180,7 +175,6 @@ def test_a_signal_fails_no_first_write_that_is_captured_in_an_outage_of_the_stor
     expect("after 30 s", first_writer(cluster)(30, capture), "opened")
 
 
-@pytest.mark.bug("UC-9", r"beside a stranger's conversion: \[exit 124\]")
 def test_a_conversion_of_memory_holds_up_no_strangers_first_write(cluster):
     """The conversion takes 8 s to read its memory from a sound store. A first write of that sandbox waits for it."""
     program = """area = mmap.mmap(-1, 320 << 20, mmap.MAP_PRIVATE)

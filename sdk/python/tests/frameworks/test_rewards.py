@@ -245,7 +245,6 @@ def test_harbors_own_timeout_after_a_call_that_has_waited_is_not_scored(cluster,
     assert (got := reward(*trial, meanwhile=stall)) != 0, f"held up for 3 of its 7 s, the reward is {got}"
 
 
-@pytest.mark.bug("ZK-3", "with a lease, the reward is None")
 def test_a_sandbox_earns_no_excuse_by_delaying_a_download(tmp_path):
     task = write_task(tmp_path / "task", config="[agent]\ntimeout_sec = 12\n", check="[ -e /solved ]")
     assert reward(task, NATIVE, "-a", "slow_agents:Downloader") == 0

@@ -1,0 +1,98 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// A sandbox that its host has put aside stands still, and its clocks with it. Its caller does not know that, and expects its jobs
+// to have got on. So their time is owed: the next call waits until they have had it, or have nothing left to do in it.
+// If too much is owed, that is a fault. See journal/bug-displaced-job.md.
+
+const stoodStill = "its host moved it to storage, where it stood still for too long to catch up"
+
+// Even an idle program runs for a moment after a restore, which on a busy host may take long.
+const settlingCPU, settlingTime = 200 * time.Millisecond, 10 * time.Second
+
+// A debt is time that a sandbox's jobs are owed. commands.mu guards it.
+type debt struct {
+	owed time.Duration
+	// sinceNs is when a call began to wait for it, or zero.
+	sinceNs int64
+}
+
+func (d debt) left(nowNs int64) time.Duration {
+	if d.sinceNs == 0 {
+		return d.owed
+	}
+	return max(d.owed-time.Duration(nowNs-d.sinceNs), 0)
+}
+
+// reviewDisplacement is for a sandbox that is being resumed. One who was waiting for a command has had it back as soon as could be.
+func (s *Sandbox) reviewDisplacement(away time.Duration, table *CommandTable) {
+	due := s.agenda.GetDueNs()
+	hadWork := len(s.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.commands.now()) < away
+	awaited := slices.ContainsFunc(table.GetCommands(), func(c *CommandState) bool { return c.Exit == nil && c.Awaited })
+	if away > stall.Tolerated && hadWork && !awaited && !s.spec.GetStillBetweenCalls() {
+		s.commands.debt.owed += away
+	}
+}
+
+// catchUp comes before a call that could see how far jobs have got.
+func (s *Sandbox) catchUp(ctx context.Context) error {
+	t := s.commands
+	for began, used := time.Now(), time.Duration(0); ; {
+		t.mu.Lock()
+		if t.debt.owed > 0 && t.debt.sinceNs == 0 {
+			t.debt.sinceNs = t.now()
+		}
+		owed, left := t.debt.owed, t.debt.left(t.now())
+		t.mu.Unlock()
+		if owed == 0 {
+			return nil
+		}
+		var busy, due bool
+		err := s.inside(ctx, func(r *run) error {
+			if left > 0 {
+				busy, due = r.work(ctx, left)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		used = cmp.Or(used, s.CPUTime())
+		works := busy || due
+		hopeless := owed >= stall.LongestCatchUp && (due || s.CPUTime()-used > settlingCPU || time.Since(began) > settlingTime)
+		if !works || hopeless {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			if works && t.debt.owed > 0 {
+				t.markLocked(s.marksFor(began, []uint32{0}, stoodStill))
+			}
+			t.debt = debt{}
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(min(left, timerInterval)):
+		}
+	}
+}
+
+// work reports whether a program may have something to do now, or else has a timer that falls due within that time.
+func (r *run) work(ctx context.Context, within time.Duration) (busy, due bool) {
+	idle, next, err := r.processes.Idle()
+	if err != nil || !idle {
+		return true, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, stall.Tolerated)
+	defer cancel()
+	return false, next < within || len(new(process.TimerWatch).Due(ctx, r.processes, within)) > 0
+}

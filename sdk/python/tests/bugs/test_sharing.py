@@ -1,0 +1,53 @@
+"""A reward does not depend on whether a host was cold, or on what its neighbours did with its cores."""
+
+import contextlib
+import os
+import time
+
+import pytest
+
+from forkyard import CommandTimeout
+
+from .bad_store import Endpoint, url
+from .rig import control
+
+pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
+
+
+def burn(seconds):
+    return f"python3 -Sc 'import time\nwhile time.process_time() < {seconds}: pass'"
+
+
+def test_cold_reads_of_a_healthy_store_use_up_no_deadline(cluster):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    with yard.create("base") as parent:
+        for name in range(30):  # each is in a pack of its own, so that nothing fetches one with another
+            parent.exec(f"head -c 100K /dev/urandom >/{name}.data")
+            snapshot = parent.snapshot()
+    box = snapshot.fork()[0]
+    yard.evict()
+    box.exec("cat /dev/null")
+    store.fault = "distant"
+    began = time.monotonic()
+    result = box.exec("cat /*.data >/dev/null", timeout=2)
+    control(time.monotonic() - began > 2, True)
+    assert result.stalled_by["store"] > 1
+
+
+def test_only_a_wait_for_the_cores_that_it_is_owed_stops_a_deadline(cluster):
+    yard = cluster.start()
+    pinned = f"taskset -c {min(os.sched_getaffinity(0))}"
+    grader = yard.create("base", cpus=2)
+    grader.exec(burn(0))
+    with contextlib.ExitStack() as neighbours:
+        for _ in range(5):
+            neighbours.enter_context(yard.create("base")).start(f"{pinned} {burn(1000)}")
+        result = grader.exec(f"{pinned} {burn(1)}", timeout=3)
+    assert result.stalled_by["cpu"] > 0.5
+
+    # However busy the machine is, four threads that share one core get no more of it than one would.
+    used = grader.info().usage.cpu_us
+    with pytest.raises(CommandTimeout):
+        grader.exec(f"for i in 1 2 3 4; do {pinned} {burn(1000)} & done; wait", timeout=2)
+    assert grader.info().usage.cpu_us - used < 3.5e6
