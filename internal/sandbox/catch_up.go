@@ -37,7 +37,7 @@ func (d debt) left(nowNs int64) time.Duration {
 func (s *Sandbox) reviewDisplacement(away time.Duration, table *CommandTable) {
 	due := s.agenda.GetDueNs()
 	hadWork := len(s.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.commands.now()) < away
-	awaited := slices.ContainsFunc(table.GetCommands(), func(c *CommandState) bool { return c.Exit == nil && c.Awaited })
+	awaited := slices.ContainsFunc(table.GetCommands(), func(c *CommandState) bool { return c.Exit == nil && c.Awaited && !c.Background })
 	if away > stall.Tolerated && hadWork && !awaited && !s.spec.GetStillBetweenCalls() {
 		s.commands.debt.owed += away
 	}
