@@ -5066,7 +5066,7 @@ type ReadFileRequest struct {
 	// last of them. If the file now has others there, the call is Interrupted.
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Checksum uint32 `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// Send it even if a background job that a fault has harmed may have written it. Off, as that may be a wrong result. Turn
+	// Send it even if a fault has harmed a background job, and no command has reported that. Off, as that may be a wrong result. Turn
 	// it on if nothing is scored. Nothing was measured. See journal/bug-background-time.md.
 	AcceptInterrupted bool `protobuf:"varint,7,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -5321,12 +5321,14 @@ func (x *WriteFileRequest) GetMetadata() map[string]string {
 }
 
 type PathRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// For Stat and ListDir, as in ReadFileRequest.
+	AcceptInterrupted bool   `protobuf:"varint,50,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
+	Path              string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	User              string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PathRequest) Reset() {
@@ -5364,6 +5366,13 @@ func (x *PathRequest) GetTarget() *Target {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *PathRequest) GetAcceptInterrupted() bool {
+	if x != nil {
+		return x.AcceptInterrupted
+	}
+	return false
 }
 
 func (x *PathRequest) GetPath() string {
@@ -6259,9 +6268,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bmetadata\x18\b \x03(\v2+.forkyard.v1.WriteFileRequest.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x01\n" +
 	"\vPathRequest\x12+\n" +
-	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
+	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12-\n" +
+	"\x12accept_interrupted\x182 \x01(\bR\x11acceptInterrupted\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\"^\n" +
 	"\vMoveRequest\x12+\n" +

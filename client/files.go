@@ -20,7 +20,7 @@ func (s *Sandbox) Read(ctx context.Context, path string) ([]byte, error) {
 }
 
 // Download copies a file to w, carrying on from where a cut stream stopped. If what w has is no longer the file's
-// beginning by then, it is Interrupted. So it is if a job that a fault has harmed may have written it, but for AcceptInterrupted.
+// beginning by then, it is Interrupted. So it is, once, if a fault has harmed a background job, but for AcceptInterrupted.
 func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error {
 	return s.download(ctx, path, w, s.client.acceptsInterrupted)
 }
@@ -94,13 +94,13 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 
 // Stat describes a path, without following a link.
 func (s *Sandbox) Stat(ctx context.Context, path string) (*api.FileInfo, error) {
-	res, err := guestCall(ctx, s, s.client.Guest.Stat, &api.PathRequest{Target: s.Target(), Path: path})
+	res, err := guestCall(ctx, s, s.client.Guest.Stat, s.accepting(&api.PathRequest{Target: s.Target(), Path: path}))
 	return res.GetInfo(), err
 }
 
 // ListDir describes what is in a directory.
 func (s *Sandbox) ListDir(ctx context.Context, path string) ([]*api.FileInfo, error) {
-	res, err := guestCall(ctx, s, s.client.Guest.ListDir, &api.PathRequest{Target: s.Target(), Path: path})
+	res, err := guestCall(ctx, s, s.client.Guest.ListDir, s.accepting(&api.PathRequest{Target: s.Target(), Path: path}))
 	return res.GetEntries(), err
 }
 

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"

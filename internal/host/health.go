@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
@@ -20,7 +21,7 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
-// probeStore keeps storeProblem up to date, so that an outage shows even on a host that reads nothing.
+// probeStore makes an outage show even on a host that reads nothing, and a denial on one that has yet to save.
 func (h *Host) probeStore() {
 	delay := probeInterval
 	if h.storeUnchecked.Load() {
@@ -28,40 +29,40 @@ func (h *Host) probeStore() {
 	}
 	for sleep(h.life, delay) {
 		if err := blob.Probe(h.life, h.config.Store); err != nil {
-			h.storeProblem.Store(new("it cannot reach the store"))
+			h.store.NoteProbe("it cannot reach the store")
 			delay = failingInterval
 			continue
 		}
-		h.storeProblem.Store(nil)
+		h.store.NoteProbe("")
 		h.recheckStore()
 		if delay = probeInterval; h.checkStore(h.life, h.life) != nil {
 			delay = failingInterval
-		} else if h.writesDenied.Load() {
+		} else if h.store.Denied() || len(h.instances()) > 0 {
 			h.probeWrites()
 		}
 	}
 }
 
-// A notingStore keeps writesDenied up to date.
+// A notingStore tells of each write that the store takes or denies.
 type notingStore struct {
 	blob.Store
-	denied *atomic.Bool
+	health *health.Store
 }
 
 func (s notingStore) Put(ctx context.Context, name string, data []byte) error {
 	err := s.Store.Put(ctx, name, data)
 	if err == nil || blob.IsDenied(err) {
-		s.denied.Store(err != nil)
+		s.health.NoteWrite(err != nil)
 	}
 	return err
 }
 
 // writer is the store, for whoever writes to it.
-func (h *Host) writer() blob.Store { return notingStore{h.config.Store, &h.writesDenied} }
+func (h *Host) writer() blob.Store { return notingStore{h.config.Store, &h.store} }
 
-// probeWrites is for a host whose writes are denied. It gets no work, so nothing else would show that they are taken again.
+// probeWrites is for a host that has something to save, or whose writes are denied, so that it gets no work.
 func (h *Host) probeWrites() {
-	const name = "write-probe"
+	name := "write-probe-" + h.config.Name // some stores limit how often one object is written
 	ctx, cancel := context.WithTimeout(h.life, blob.ProbeTimeout)
 	defer cancel()
 	if h.writer().Put(ctx, name, nil) == nil {
@@ -77,13 +78,9 @@ func (h *Host) problems() (all []string) {
 	if problem := h.disk.Problem(); problem != "" {
 		all = append(all, problem)
 	}
-	for _, problem := range []*string{h.storeProblem.Load(), h.egressProblem.Load()} {
-		if problem != nil {
-			all = append(all, *problem)
-		}
-	}
-	if h.writesDenied.Load() {
-		all = append(all, "the store refuses its writes, so it can save nothing")
+	all = append(all, h.store.Problems()...)
+	if problem := h.egressProblem.Load(); problem != nil {
+		all = append(all, *problem)
 	}
 	if h.storeRefusal() != nil {
 		all = append(all, wrongStoreProblem)

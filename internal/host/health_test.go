@@ -41,7 +41,7 @@ func TestADeniedWriteStrandsAHostUntilOneIsTaken(t *testing.T) {
 		{nil, false},
 	} {
 		store.err = step.err
-		if h.probeWrites(); h.writesDenied.Load() != step.stranded {
+		if h.probeWrites(); h.stranded() != step.stranded {
 			t.Errorf("after a write that gave %v, stranded is %v", step.err, !step.stranded)
 		}
 	}

@@ -108,16 +108,15 @@ type Host struct {
 	storageShort atomic.Bool
 	// reservedAsOf is a time at which all that was unsaved had its room in the store.
 	reservedAsOf atomic.Pointer[time.Time]
-	// storeProblem says why the store cannot be reached, and egressProblem why egress is closed for every sandbox. Both are usually nil.
-	storeProblem, egressProblem atomic.Pointer[string]
+	// egressProblem says why egress is closed for every sandbox. It is usually nil.
+	egressProblem atomic.Pointer[string]
 	// storeUnchecked says that checkStore has yet to succeed, and storeDiffered that it has found another store.
 	storeUnchecked, storeDiffered atomic.Bool
-	// writesDenied says that the store has denied a write, and taken none since.
-	writesDenied atomic.Bool
 	// afterRestore says that etcd was restored, and fsck had not accepted that when last asked. stillStored then has the pack.IDs that were found.
 	afterRestore atomic.Bool
 	stillStored  sync.Map
 	disk         *health.Disk
+	store        health.Store
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 
@@ -212,7 +211,7 @@ func (h *Host) open() (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = h.governor.AdmitWake, h.governor.AdmitCapture, h.governor.AdmitTrial
-	config.Keeper, config.Disk = h.given.Keeper, h.disk
+	config.Keeper, config.Disk, config.Store = h.given.Keeper, h.disk, &h.store
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err

@@ -32,7 +32,7 @@ func (h *Host) watchDisk() {
 
 // stranded reports whether the store does not answer this host, or denies its writes. It never waits.
 func (h *Host) stranded() bool {
-	return h.storeProblem.Load() != nil || h.writesDenied.Load() || h.storeRefusal() != nil || h.runtime.Health().StoreIsAway()
+	return h.store.Stranded() || h.storeRefusal() != nil
 }
 
 // unfit returns why this host should not start sandboxes, or nil. elsewhere says that another has the store, and would do.

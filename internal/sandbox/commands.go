@@ -51,8 +51,8 @@ type commands struct {
 	jail       *jail.Jail // nil when parked
 	forks      forkCounts
 	debt       debt
-	// markedFiles goes by inode, and is not saved.
-	markedFiles map[uint64]markedFile
+	// told has when each file call was last told of marks, and is not saved.
+	told map[uint64]int64
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.

@@ -122,13 +122,11 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 	var left uint64
 	defer func() { closeFile(f) }()
 	err := s.fileCall(ctx, "", req.Path, func(root rootFS, name string) (err error) {
-		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
+		if err := s.tellOfMarks("read", name, req.AcceptInterrupted); err != nil {
 			return err
 		}
-		if !req.AcceptInterrupted {
-			if err := s.commands.checkRead(f); err != nil {
-				return err
-			}
+		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
+			return err
 		}
 		size, err := f.Seek(0, io.SeekEnd)
 		left = min(uint64(size)-min(uint64(size), req.Offset), cmp.Or(req.Length, math.MaxUint64))
@@ -199,7 +197,6 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 		if err == nil && !req.Keep {
 			err = setMetadata(int(f.Fd()), req.Metadata)
 		}
-		s.commands.noteWrite(f, !req.Keep)
 		return errors.Join(err, f.Close())
 	})
 }
@@ -219,6 +216,9 @@ func (s *Sandbox) showReaders(ctx context.Context, f *os.File) error {
 func (s *Sandbox) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
 	res := &api.StatResponse{}
 	return res, s.fileCall(ctx, "", req.Path, func(root rootFS, name string) error {
+		if err := s.tellOfMarks("stat", name, req.AcceptInterrupted); err != nil {
+			return err
+		}
 		fd, err := root.open(name, unix.O_PATH|unix.O_NOFOLLOW, 0)
 		if err != nil {
 			return err
@@ -258,6 +258,9 @@ func (root rootFS) describeFile(fd int, name string) (*api.FileInfo, error) {
 func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirResponse, error) {
 	res := &api.ListDirResponse{}
 	return res, s.fileCall(ctx, "", req.Path, func(root rootFS, name string) error {
+		if err := s.tellOfMarks("list", name, req.AcceptInterrupted); err != nil {
+			return err
+		}
 		fd, err := root.open(name, unix.O_RDONLY|unix.O_DIRECTORY, 0)
 		if err != nil {
 			return err

@@ -1,12 +1,10 @@
 package sandbox
 
 import (
-	"os"
 	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -18,7 +16,7 @@ import (
 // This is rule 13 for background jobs, whose work a later command reports. A fault that some process could have noticed
 // leaves a mark on its session. Marks are saved, and forks inherit them. While there is one, every command that ends is
 // interrupted. It goes when a caller has been sent the end of a command that began after the fault did, or whose session it is on.
-// Until then the first read of each file that programs have changed since is interrupted too.
+// Until then the first read, the first stat and the first listing of each path are interrupted too.
 //
 // A process could notice lost time if it had anything to do meanwhile: it was runnable, it waited for us, or a timer of
 // its fell due. Whatever holds a sandbox up looks for that in its own way. See journal/bug-background-time.md.
@@ -26,16 +24,13 @@ import (
 // mostMarks is how many are kept apart.
 const mostMarks = 32
 
-// coarseTick is how far a file's times may lag behind the wall clock.
-const coarseTick = 10 * time.Millisecond
-
-// mostMarkedFiles is how many are remembered. Forgetting one costs a read another try.
-const mostMarkedFiles = 4096
+// mostTold is how many file calls are remembered. Forgetting one costs it another try.
+const mostTold = 4096
 
 const jobHarmed = "a background job may have been harmed: "
 
 func (t *commands) newMark(session uint32, sinceNs int64, reason string) *Mark {
-	return &Mark{Session: session, SinceNs: sinceNs, Reason: reason, FirstUnixNs: time.Now().UnixNano() - (t.now() - sinceNs)}
+	return &Mark{Session: session, SinceNs: sinceNs, Reason: reason}
 }
 
 // harm is for something that we have done to some process, however little time it took.
@@ -87,58 +82,34 @@ func withMarks(marks, more []*Mark) []*Mark {
 		if i := slices.IndexFunc(marks, func(old *Mark) bool { return old.Session == m.Session }); i < 0 {
 			marks = append(marks, m)
 		} else if m.SinceNs > marks[i].SinceNs {
-			m.FirstUnixNs = min(m.FirstUnixNs, marks[i].FirstUnixNs)
 			marks[i] = m
 		}
 	}
 	return marks
 }
 
-// checkRead interrupts the first read of each file that a harmed job may have written. The mark stays, as whoever follows a log
-// may not be the one who scores.
-func (t *commands) checkRead(f *os.File) error {
-	var st unix.Stat_t
-	if err := unix.Fstat(int(f.Fd()), &st); err != nil {
-		return err
+// tellOfMarks interrupts the first call of each kind for each path. A result can be that a file is missing or unchanged, so
+// no file is known to be safe. The marks stay, as whoever follows a log may not be the one who scores.
+func (s *Sandbox) tellOfMarks(kind, path string, accepted bool) error {
+	if accepted {
+		return nil
 	}
+	s.reviewStandstill()
+	t, call := s.commands, hashKey(kind+" "+path)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	changed, file := st.Ctim.Nano(), t.markedFiles[st.Ino]
+	toldNs, told := t.told[call]
 	for _, m := range t.marks {
-		if changed >= m.FirstUnixNs-int64(coarseTick) && changed != file.written && m.SinceNs > file.toldNs {
-			file.toldNs = t.now()
-			t.noteFileLocked(st.Ino, file)
-			return api.Errorf(api.Interrupted, "%s%s. This file has changed since; read it again to have it as it is", jobHarmed, m.Reason)
+		if told && m.SinceNs <= toldNs {
+			continue
 		}
+		if t.told == nil || len(t.told) >= mostTold {
+			t.told = map[uint64]int64{}
+		}
+		t.told[call] = t.now()
+		return api.Errorf(api.Interrupted, "%s%s. Ask again to have %s as it is, or run any command to be told for the last time", jobHarmed, m.Reason, path)
 	}
 	return nil
-}
-
-// A markedFile is what is known of one while there are marks.
-type markedFile struct {
-	// written is its ctime after the last file call that wrote it, and toldNs when a read of it was last interrupted.
-	written, toldNs int64
-}
-
-func (t *commands) noteFileLocked(ino uint64, file markedFile) {
-	if t.markedFiles == nil || len(t.markedFiles) >= mostMarkedFiles {
-		t.markedFiles = map[uint64]markedFile{}
-	}
-	t.markedFiles[ino] = file
-}
-
-// noteWrite is for a file that a file call has just replaced, or written a further piece of.
-func (t *commands) noteWrite(f *os.File, replaced bool) {
-	var st unix.Stat_t
-	err := unix.Fstat(int(f.Fd()), &st)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if file := t.markedFiles[st.Ino]; len(t.marks) == 0 {
-		t.markedFiles = nil
-	} else if err == nil && (replaced || file.written != 0) {
-		file.written = st.Ctim.Nano()
-		t.noteFileLocked(st.Ino, file)
-	}
 }
 
 // hasTold reports whether c's end has told its caller of m's fault.

@@ -115,32 +115,38 @@ func testMarks(t *testing.T, y *yard) {
 			equal(t, b.nextIsInterrupted(), true)
 			equal(t, b.move(y).nextIsInterrupted(), false)
 		},
-		"InterruptTheReadOfWhatAProgramHasWrittenSince": func(t *testing.T) {
-			b := y.create(t, nil)
-			b.sh("echo old >/old")
-			b.leave("", `while not os.path.exists("/go"): time.sleep(0.1)`+"\n"+`open("/job", "w").write("late"); open("/done", "w"); signal.pause()`)
-			time.Sleep(2 * coarseTick)
+		"InterruptTheFirstFileCallOfEachKindForEachPath": func(t *testing.T) {
+			b := napping(t)
+			b.sh("mkdir /out; echo old >/out/old")
 			b.freezeFor(stall.Fence, longFault)
-			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/go", Data: []byte("ours")}))
-			eventually(t, "the job is done", func() bool {
-				_, err := b.Stat(t.Context(), &api.PathRequest{Path: "/done"})
-				return err == nil
-			})
-			read := func(b box, name string) error {
-				return b.ReadFile(t.Context(), &api.ReadFileRequest{Path: name}, func([]byte) error { return nil })
+			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/out/ours"}))
+			read := func(name string, accept bool) error {
+				return b.ReadFile(t.Context(), &api.ReadFileRequest{Path: name, AcceptInterrupted: accept}, func([]byte) error { return nil })
 			}
-			check(t, read(b, "/old"))
-			check(t, read(b, "/go"))
-			check(t, b.ReadFile(t.Context(), &api.ReadFileRequest{Path: "/job", AcceptInterrupted: true}, func([]byte) error { return nil }))
-			wantKind(t, read(b, "/job"), api.Interrupted)
-			check(t, read(b, "/job"))
-			// A later fault does not hide the first, and a read tells nobody who scores a command.
+			stat := func(name string, accept bool) error {
+				_, err := b.Stat(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
+				return err
+			}
+			list := func(name string, accept bool) error {
+				_, err := b.ListDir(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
+				return err
+			}
+			for _, call := range []struct {
+				do   func(string, bool) error
+				name string
+			}{{stat, "/out/old"}, {read, "/out/old"}, {read, "/out/ours"}, {list, "/out"}} {
+				check(t, call.do(call.name, true))
+				wantKind(t, call.do(call.name, false), api.Interrupted)
+				check(t, call.do(call.name, false))
+			}
+			wantKind(t, stat("/out/missing", false), api.Interrupted)
+			wantKind(t, stat("/out/missing", false), api.NotFound)
+			// A later fault is told too, and a file call tells nobody who scores a command.
 			b.harm("a test harms it")
+			wantKind(t, read("/out/old", false), api.Interrupted)
 			b = b.move(y)
-			check(t, read(b, "/old"))
-			wantKind(t, read(b, "/job"), api.Interrupted)
 			equal(t, b.nextIsInterrupted(), true)
-			check(t, read(b, "/job"))
+			check(t, read("/out/old", false))
 		},
 		"AreNotEarned": func(t *testing.T) {
 			b := napping(t)

@@ -73,8 +73,9 @@ type Config struct {
 	AdmitCapture func(bytes uint64) (done func(), err error)
 	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. If it refuses, the capture stays untried.
 	AdmitTrial func(bytes uint64) (done func(), ok bool)
-	// Disk, if set, is that of Dir. Its owner keeps probing it.
-	Disk *health.Disk
+	// Disk, which has Dir, and Store may be nil. Their owner keeps probing them.
+	Disk  *health.Disk
+	Store *health.Store
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.
 	CaptureMemory int64
 	// StreamMemory is the size of the spool.Pool for commands' input and output, and the most of them that
@@ -182,7 +183,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
-	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk})
+	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk, Store: cfg.Store})
 	rt.spool = spool.NewPool(spool.Config{Memory: cfg.StreamMemory, Disk: streamDisk * cfg.StreamMemory, Dir: cfg.Dir, AdmitDisk: cfg.AdmitCapture})
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect

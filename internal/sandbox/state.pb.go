@@ -220,10 +220,8 @@ type Mark struct {
 	// Zero stands for any.
 	Session uint32 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	// When the fault began, on the sandbox's monotonic clock.
-	SinceNs int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
-	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// When the first fault began that it stands for, on the wall clock, which files' times are on.
-	FirstUnixNs   int64 `protobuf:"varint,4,opt,name=first_unix_ns,json=firstUnixNs,proto3" json:"first_unix_ns,omitempty"`
+	SinceNs       int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,13 +275,6 @@ func (x *Mark) GetReason() string {
 		return x.Reason
 	}
 	return ""
-}
-
-func (x *Mark) GetFirstUnixNs() int64 {
-	if x != nil {
-		return x.FirstUnixNs
-	}
-	return 0
 }
 
 // DiskRoom is a process.Image's Room.
@@ -966,12 +957,11 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\rbusy_sessions\x18, \x03(\rR\fbusySessions\x1a@\n" +
 	"\x12WallDeadlinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"Y\n" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\"\n" +
-	"\rfirst_unix_ns\x18\x04 \x01(\x03R\vfirstUnixNs\"N\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reasonJ\x04\b\x04\x10\x05\"N\n" +
 	"\bDiskRoom\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x03R\x03own\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\x03R\tinherited\x12\x12\n" +

@@ -108,7 +108,13 @@ func (g *guest) stat(ctx context.Context, req *pathRequest) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	return g.entryAt(ctx, who.resolve(req.Path))
+	name := who.resolve(req.Path)
+	info, err := g.box.StatResult(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := g.entry(ctx, name, info)
+	return object{"entry": entry}, err
 }
 
 func (g *guest) mkdirAs(ctx context.Context, who actor, name string) error {
@@ -217,6 +223,9 @@ func (g *guest) listDir(ctx context.Context, req *pathRequest) (object, error) {
 		return nil, err
 	}
 	name := who.resolve(req.Path)
+	if _, err := g.box.StatResult(ctx, name); err != nil {
+		return nil, err
+	}
 	dir, err := g.directory(ctx, name)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,6 @@
 // Package health is the one view of how a host's parts are doing: the fence, lazyfs, the store and the disk.
-// A Monitor looks at all of them on one tick, and publishes one Status. The meter of lost time, captures,
-// placement and /healthz all read that, and none asks a part itself.
+// A Monitor looks at all of them on one tick, and publishes one Status, which the meter of lost time and captures read.
+// Disk and Store add what the host's probes find, for placement and /healthz. None of those asks a part itself.
 //
 // Invariants:
 //   - Nothing that reads a Status waits for any part.
@@ -16,9 +16,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/cache"
 )
-
-// strandedAfter is how long reads may go unanswered before other hosts are preferred.
-const strandedAfter = 5 * time.Second
 
 // The reasons for an outage.
 const (
@@ -39,8 +36,6 @@ type Status struct {
 	// LastOutage is when the host was last fenced, or had an outage of over stall.Tolerated.
 	// LastSilentRead is when a read had last had no byte for that long, if only because the store was busy.
 	LastOutage, LastSilentRead time.Time
-	// storeSilence is for how long some part of the store has not answered.
-	storeSilence time.Duration
 }
 
 // Since returns the conditions since an earlier Status.
@@ -66,7 +61,7 @@ type reading struct {
 
 // next is a pure function.
 func (s *Status) next(r reading) *Status {
-	n := &Status{At: r.at, LastOutage: s.LastOutage, LastSilentRead: s.LastSilentRead, storeSilence: r.store.Outage()}
+	n := &Status{At: r.at, LastOutage: s.LastOutage, LastSilentRead: s.LastSilentRead}
 	n.Store = stall.Part{Busy: r.store.Oldest > 0, Slow: r.store.Oldest > stall.LongestRead, Work: s.Store.Work + r.storeWork}
 	n.Disk = stall.Part{Slow: r.disk.slow, Work: s.Disk.Work + r.disk.work}
 	out := func(lasted time.Duration, cause stall.Cause, reason string) stall.Outage {
@@ -75,8 +70,8 @@ func (s *Status) next(r reading) *Status {
 	switch {
 	case r.files.silent >= stall.BusyFilesSilence, r.files.silent >= stall.LeastFilesSilence && !r.files.busy:
 		n.Outage = out(r.files.silent, stall.Silence, FilesSilent)
-	case n.storeSilence >= stall.LeastSilence:
-		n.Outage = out(n.storeSilence, stall.Store, StoreSilent)
+	case r.store.Outage() >= stall.LeastSilence:
+		n.Outage = out(r.store.Outage(), stall.Store, StoreSilent)
 	case r.disk.failing > 0:
 		n.Outage = out(r.disk.failing, stall.Silence, DiskFailed)
 	case r.disk.silent > 0:
@@ -102,9 +97,10 @@ func leastSpeed(bytes, requests int64, request time.Duration) time.Duration {
 type Config struct {
 	Files  FileServer
 	Chunks *cache.Cache
-	// Fenced and Disk may be nil.
+	// The rest may be nil. Their owner keeps probing Disk and Store.
 	Fenced func() bool
 	Disk   *Disk
+	Store  *Store
 }
 
 // A Monitor is safe for concurrent use.
@@ -133,9 +129,6 @@ func (m *Monitor) Ticks() <-chan struct{} { return m.ticks }
 // OutageSince reports whether the host has since then been fenced, or had an outage that lasted.
 func (m *Monitor) OutageSince(then time.Time) bool { return m.Status().LastOutage.After(then) }
 
-// StoreIsAway reports whether reads have gone unanswered for so long that other hosts are to be preferred.
-func (m *Monitor) StoreIsAway() bool { return m.Status().storeSilence > strandedAfter }
-
 // Run ticks until ctx ends. It does not wait for a question that lazyfs has yet to answer.
 func (m *Monitor) Run(ctx context.Context) {
 	files, questions := watchFiles(ctx, m.config.Files), make(chan struct{})
@@ -159,6 +152,9 @@ func (m *Monitor) Run(ctx context.Context) {
 		r.storeWork, last = leastSpeed(r.store.Bytes-last.Bytes, r.store.Reads-last.Reads, stall.StoreRequest), r.store
 		r.files, r.at = files.read(), time.Now()
 		m.status.Store(m.Status().next(r))
+		if store := m.config.Store; store != nil {
+			store.silence.Store(int64(r.store.Outage()))
+		}
 		offer(m.ticks)
 		offer(questions)
 	}

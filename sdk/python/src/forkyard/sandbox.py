@@ -152,7 +152,7 @@ class AsyncSandbox:
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
         """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted.
 
-        So it does, once, if a background job that a fault has harmed may have written them.
+        So it does, once for each path, if a fault has harmed a background job. So do `stat` and `listdir`.
         """
         data = bytearray()
         async for piece in self._read_pieces(path, offset, length):

@@ -50,7 +50,6 @@ def test_a_store_that_refuses_writes_is_a_problem(cluster):
     until(lambda: "refuses" not in str(yard.status().problems), "the host to notice the cure", 30, 0.2)
 
 
-@pytest.mark.bug("UO-7", "before any save: no problem")
 def test_a_store_that_refuses_writes_is_a_problem_before_any_save(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))

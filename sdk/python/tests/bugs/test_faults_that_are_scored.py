@@ -55,7 +55,6 @@ def test_a_background_jobs_lost_time_is_reported_to_one_who_only_reads_its_file(
         expect("read as a file after a fence", box.read("/job").decode().strip(), "passed")
 
 
-@pytest.mark.bug("KN-2", "looked for after a fence: missing")
 def test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_file(cluster):
     box = cluster.start().create("base")
     job = "timeout 16 bash -c 'for i in $(seq 80); do sleep 0.1; done' && touch /out/passed; touch /out/done"
@@ -66,7 +65,6 @@ def test_a_background_jobs_lost_time_is_reported_to_one_who_only_looks_for_its_f
         expect("looked for after a fence", "there" if len(box.listdir("/out")) == 2 else "missing", "there")
 
 
-@pytest.mark.bug("KN-2", "read after a fence: failed")
 @pytest.mark.parametrize(
     "publish",
     ["ln -s $verdict /out", "mv /$verdict /out", "[ $verdict = failed ] || cp /passed/result /out"],
