@@ -109,7 +109,7 @@ func (a *allowance) relieve(drop func()) {
 	if !crowded {
 		return
 	}
-	drop()
+	a.sandbox.dropCopies(a.run, drop)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.crowded, a.droppedAt = false, a.begun

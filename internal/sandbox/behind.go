@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,11 +29,15 @@ const (
 	// alarmCode is the exit code of a process that an alarm has killed, and of a script that ends with it.
 	alarmCode = 128 + int32(unix.SIGALRM)
 
-	timerFellDue = ", and a timer of its own fell due before it had caught up"
+	copiesDropped = "its host had no room for its workers' copies of their memory"
+	timerFellDue  = ", and a timer of its own fell due before it had caught up"
 )
 
 // A lateWork is what has been late in a sandbox.
 type lateWork struct {
+	// droppedNs is when dropCopies was last called.
+	droppedNs atomic.Int64
+
 	mu          sync.Mutex
 	began, last time.Time
 	sessions    map[uint32]bool
@@ -69,6 +74,20 @@ func (s *Sandbox) noteLate(threads []seenThread) {
 			}
 		}
 	}
+}
+
+// dropCopies is for workers whose copies of paged memory do not fit the host. They must read those again, which is
+// too much like work for the meter to see all of it. So this sets the sandbox back, and our deadline counts as a timer too.
+func (s *Sandbox) dropCopies(r *run, drop func()) {
+	began := time.Now()
+	drop()
+	s.stalls.SetBack(time.Since(began), copiesDropped)
+	s.late.droppedNs.Store(s.commands.now())
+	var threads []seenThread
+	for _, session := range r.threads() {
+		threads = append(threads, seenThread{session: session})
+	}
+	s.noteLate(threads)
 }
 
 // takeAlarmed returns the sessions of the late processes that an alarm has killed. Before Linux 6.15 it finds none.

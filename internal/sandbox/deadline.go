@@ -56,6 +56,8 @@ func (t *commands) watchDeadlineLocked(c *command) {
 	if left <= 0 {
 		if overdrawn > stall.Tolerated {
 			c.account.Interrupt(keptWaiting)
+		} else if c.account.Behind() != "" && t.sandbox.late.droppedNs.Load() > c.StartedNs {
+			c.account.Interrupt(copiesDropped)
 		}
 		c.account.Settle()
 		t.condemnLocked(c, api.CommandTimeout, "the command was killed after "+timeout.String())

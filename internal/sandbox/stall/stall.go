@@ -314,6 +314,15 @@ func (l *lag) add(now time.Time, late time.Duration, reason string) {
 	*l = lag{max(l.at(now)+late, 0), now, reason}
 }
 
+// SetBack makes the sandbox and its running commands that much later.
+func (m *Meter) SetBack(late time.Duration, reason string) {
+	now := m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	for a := range m.accounts {
+		a.lag.add(now, late, reason)
+	}
+}
+
 // Lag returns how late the sandbox is.
 func (m *Meter) Lag() time.Duration {
 	now := m.tracker.lock()

@@ -1,7 +1,6 @@
 """A reward does not depend on whether a host was cold, or on what its neighbours did with its cores."""
 
 import contextlib
-import os
 import time
 
 import pytest
@@ -36,18 +35,18 @@ def test_cold_reads_of_a_healthy_store_use_up_no_deadline(cluster):
 
 
 def test_only_a_wait_for_the_cores_that_it_is_owed_stops_a_deadline(cluster):
+    cluster.on_two_cores()
     yard = cluster.start()
-    pinned = f"taskset -c {min(os.sched_getaffinity(0))}"
     grader = yard.create("base", cpus=2)
     grader.exec(burn(0))
     with contextlib.ExitStack() as neighbours:
-        for _ in range(5):
-            neighbours.enter_context(yard.create("base")).start(f"{pinned} {burn(1000)}")
-        result = grader.exec(f"{pinned} {burn(1)}", timeout=3)
+        for _ in range(10):
+            neighbours.enter_context(yard.create("base")).start(burn(1000))
+        result = grader.exec(burn(1), timeout=3)
     assert result.stalled_by["cpu"] > 0.5
 
-    # However busy the machine is, four threads that share one core get no more of it than one would.
+    # However busy the machine is, eight threads get no more than two would on an idle one.
     used = grader.info().usage.cpu_us
     with pytest.raises(CommandTimeout):
-        grader.exec(f"for i in 1 2 3 4; do {pinned} {burn(1000)} & done; wait", timeout=2)
-    assert grader.info().usage.cpu_us - used < 3.5e6
+        grader.exec(f"for i in $(seq 8); do {burn(1000)} & done; wait", timeout=2)
+    assert grader.info().usage.cpu_us - used < 7e6
