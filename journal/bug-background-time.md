@@ -2,6 +2,8 @@
 
 **Ids:** KN-2. It is open for a caller that only looks whether a file is there. The review of 20b9ba7 found it, and a reviewer of the first fix its part about reads.
 
+**Status.** Fixed: see the last section.
+
 **How it showed.** A job of 8 s under `timeout 16` was started with `&`, and a fence lasted 15 s. The next command read "failed", with no error and no lost time.
 
 **Cause.** Only running commands had accounts (`sandbox/stall`), and `sandbox/outage.go` skipped sandboxes without one.
@@ -44,3 +46,17 @@ whose last command may now be interrupted, for the one reason that their job was
 Another tester stopped the hosts for 2.5 s under a job, before and after 45df484. The read of its result was interrupted, also in a fork and through E2B; older files, the caller's own and those of an idle sandbox were read. **A result that the job published by a symbolic link, or by renaming its directory, was read with no error,** as the file's own `ctime` is older.
 
 **Also expected to fail,** under `make known`: the three rows of `test_a_background_jobs_lost_time_is_reported_to_one_who_reads_an_older_file` in [test_faults_that_are_scored.py](../sdk/python/tests/bugs/test_faults_that_are_scored.py).
+
+## Every kind of file call
+A result can be that a file is missing, unchanged, or reached by a new link, so no rule on `ctime` can be right. That rule is deleted. While there is a mark, the first read, the first `stat`
+and the first listing of each path are `Interrupted`.
+
+| Option | What it gets wrong |
+|---|---|
+| Fail every call until a command has reported the fault | One who polls for a file waits for ever. That was the first fix. |
+| Fail one call for each sandbox | A loop that polls with `stat` and ignores errors swallows it, and the read that follows is scored. The marked test does just that. |
+| One count of faults, which each caller carries | It needs every client to change, E2B's cannot, and that same loop swallows it. |
+| **Once for each kind and path** | One who only makes file calls gets an error for each new path, until some command has run. The message says so. |
+
+Marks still name sessions. With one count, a command that has reported its own fault would have the next one report it again.
+`TestFaultsThatJobsMeet/Marks/InterruptTheFirstFileCallOfEachKindForEachPath` replaces the test of the old rule, and the four marked cases pass.

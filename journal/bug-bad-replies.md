@@ -2,6 +2,8 @@
 
 **Ids:** RS-6, and BC-7, which is open. The review of 20b9ba7 found it, and an independent tester the passing `NoSuchKey`.
 
+**Status.** BC-7 is fixed by [the meter](one-meter.md): a doubt is charged only to a thread that has waited for a second without an answer.
+
 **How it showed.** Three seconds of short replies from an intact store ended sandboxes as `Corrupt`. One endpoint of two that flipped bits failed most cold forks.
 
 **Cause.** A reply was checked for where its range starts, but not for its length. Two bad reads in a row were believed, each from an endpoint picked at random.

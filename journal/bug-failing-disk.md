@@ -2,6 +2,8 @@
 
 **Ids.** RS-3, and the part of KN-35 about `O_DIRECT`. **Found by** the review of 20b9ba7.
 
+**Status.** A disk that is only slow is now reported by [the meter](one-meter.md). The rest is as below.
+
 **How it showed.** A disk that failed for a second gave `sha1sum` an I/O error, and its command exit code 1. One that stalled, or failed while a
 sandbox's memory was on it, gave `CommandTimeout`.
 

@@ -2,6 +2,8 @@
 
 **Ids:** CI-1. **Found by** CI. **Partly fixed.**
 
+**Status.** Fixed by [the meter](one-meter.md): lazyfs is silent only while a thread of ours waits for it inside the kernel.
+
 **How it showed.** Now and then `TestSandbox/SharedMemoryCounts` was `Interrupted` because "its host's file server did not answer". The test asks lazyfs too, over the same connection, and had had every answer in time.
 
 **Cause.** The host put each question from a new goroutine. With `TestSandbox` on four busy cores, those were open for up to 2.7 s, and the test's, from one lasting goroutine, for at most 0.32 s.

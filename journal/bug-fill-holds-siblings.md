@@ -2,6 +2,8 @@
 
 **Ids.** UC-7, UC-9. UC-7 is open, and UC-9 in part. **Found by** an independent tester.
 
+**Status.** The waits remain, but [the meter](one-meter.md) now reports them: our deadline stops, and after a second a timer of its own interrupts.
+
 **How it showed.** Seven forks opened a sparse file with 400 MB of data for writing. An eighth only read it, and its `lseek(SEEK_END)` took up to 7 s. Its `timeout 1` fired, and was scored. The writers went one after another.
 
 **Cause.** The host fills such a file, and one whose attributes are up already, while overlayfs waits for its first seek (`lazyfs/copyup.go`). FUSE holds the inode's lock across that request, and all sandboxes of a host share the inode.

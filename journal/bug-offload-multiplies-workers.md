@@ -2,6 +2,8 @@
 
 **Ids.** MEM-7, HO-7. The time that such workers lose is still scored. **Found by** the review of 20b9ba7.
 
+**Status.** The workers are still slow, but their timeout is now `Interrupted` ([the meter](one-meter.md)).
+
 **How it showed.** 15 workers shared 150 MiB under a limit of 512, on a host of 2 GiB. They were offloaded, all read, and one was killed as if by its own fault.
 
 **Cause.** The pager gives each process its own copy. The cgroup's limit is raised for those, but only as far as the host's size.

@@ -2,6 +2,8 @@
 
 **Ids.** BZ-2 and BEND-1. Independent testers found both, by attacking the fix before.
 
+**Status.** Both are fixed by [the meter](one-meter.md), which replaces the probe below.
+
 **How it showed.** BZ-2: `TestSandbox/SharedMemoryCounts` was `Interrupted` in two runs of CI at a load of 90, though the test had seen lazyfs stall for under half a second. That this bug was the cause is inferred.
 
 BEND-1, a wrong answer: lazyfs was stopped twelve times for 0.4 s, 30 ms apart, and so held a command for 4.8 s of 5.2. The command was scored in 5 runs of 5 once BZ-2 was fixed, and in 1 of 4 before, when the overcharge hid part of it.

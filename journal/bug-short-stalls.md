@@ -2,6 +2,8 @@
 
 **Ids:** KN-8. **Found** before 20b9ba7, whose review listed it.
 
+**Status.** Fixed by [the meter](one-meter.md). A long job now reports its wait as `cpu`, and tests excuse no interruption.
+
 **How it showed.** With lazyfs standing still for 0.8 s at a time, a command with four times the time that it needed was killed. And 15 s of work beside four short jobs on two cores got 9 s of CPU in 55. Neither reported lost time.
 
 **Cause.** A wait counted only once it had lasted a second. After 4 s of CPU a sandbox goes into the idle class, and nothing was charged for that.

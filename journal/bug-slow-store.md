@@ -2,6 +2,8 @@
 
 **Ids:** CHK-1. **Found by** the review of 20b9ba7.
 
+**Status.** Fixed by [the meter](one-meter.md), which replaces the fix below. The three tests that were expected to fail pass.
+
 **How it showed.** At 20 Mbit/s, `md5sum` of a cold file of 40 MiB ended as `CommandTimeout` after 8 s, or with 124 under its own `timeout 8`. Neither reported lost time.
 
 **Cause.** `StoreWaits.Outage` is zero whenever the link is full or reads are still answered, since [a sandbox can bring that about](earned-excuses.md). Nothing else was charged.

@@ -2,6 +2,8 @@
 
 **Ids:** UO-7. An independent tester found it. It is narrowed, and still open.
 
+**Status.** Fixed. The probe of each host that has a sandbox now writes and deletes an empty object, every 10 s: 40 writes a second for 400 hosts. Each has a name of its own, as some stores limit how often one object is written. The marked test passes.
+
 **How it showed.** The store answers one host's writes with `AccessDenied`. That host gets its share of new sandboxes, whose pauses and snapshots then fail, and `status` names no problem.
 
 **Cause.** The probe of the store only reads, and a write that fails sets no problem.

@@ -137,7 +137,7 @@ var plants = []struct {
 		{"internal/host/stalls.go", "open := h.given.Fence.Open();", "open := true;"},
 	}},
 	{"any blocked thread passes for an outage", check.Unearned, (*trial).offend, []patch{
-		{"internal/sandbox/outage.go", "return outage{}, excess", `return outage{since: time.Now().Add(-2 * time.Second), cause: stall.Store, reason: "planted"}, 0`},
+		{"internal/sandbox/health/health.go", "if r.fenced ||", `n.Outage = out(2*time.Second, stall.Store, "planted"); if r.fenced ||`},
 	}},
 }
 

@@ -49,7 +49,9 @@ type Look struct {
 }
 
 // Loading counts the threads that may be waiting for the store.
-func (l Look) Loading() int { return l.Threads[ForFile] + l.Threads[ForMemory] + l.Threads[ForPage] }
+func (l Look) Loading() int {
+	return l.Threads[ForFile] + l.Threads[ForMemory] + l.Threads[ForPage] + l.Threads[ForDaemon]
+}
 
 // Writing counts the threads that may be waiting for the disk.
 func (l Look) Writing() int { return l.Threads[ForDisk] + l.Threads[ForPage] }
@@ -132,10 +134,10 @@ func Judge(l Look, c Conditions) (v Verdict) {
 	case l.Threads[ForSharedFile] > 0 && l.Threads[ForFile] == 0:
 		v.Waited, v.Cause = unanswered(answer), Host
 		v.Late, v.Reason = min(l.Unbroken, l.Elapsed), SharedFile
-	case c.Disk.Slow && l.Writing() > 0 && !(c.Store.Busy && l.Loading() > 0):
+	case c.Disk.Slow && l.Writing() > 0 && (!c.Store.Busy || l.Loading() == 0):
 		v.Waited, v.Cause = max(c.Disk.beyondOwn(l.Elapsed, l.Writing()), 0), Host
 		v.Late, v.Reason = l.Elapsed-c.Disk.Work, SlowDisk // sharing a disk that is fast enough is like sharing cores
-	case c.Store.Busy && l.Loading()+l.Threads[ForDaemon] > 0:
+	case c.Store.Busy && l.Loading() > 0:
 		v.Waited, v.Cause = unanswered(answer), Store
 	case l.Threads[ForFile]+l.Threads[ForMemory] > 0:
 		v.Waited, v.Cause = unanswered(answer), Host
