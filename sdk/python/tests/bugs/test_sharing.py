@@ -40,8 +40,9 @@ def test_only_a_wait_for_the_cores_that_it_is_owed_stops_a_deadline(cluster):
     grader = yard.create("base", cpus=2)
     grader.exec(burn(0))
     with contextlib.ExitStack() as neighbours:
-        for _ in range(10):
-            neighbours.enter_context(yard.create("base")).start(burn(1000))
+        # All begin just now, as one that has run for long gives way.
+        for box in [neighbours.enter_context(yard.create("base")) for _ in range(10)]:
+            box.exec("while :; do :; done &>/dev/null &")
         result = grader.exec(burn(1), timeout=3)
     assert result.stalled_by["cpu"] > 0.5
 
