@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -21,6 +22,8 @@ type Sandbox struct {
 	// pausedIn is the generation that its last pause found.
 	pausedIn uint64
 	host     string
+	// impatient is as in api.Target.
+	impatient atomic.Bool
 }
 
 // Sandbox returns a handle, with no call.
@@ -47,8 +50,11 @@ func (s *Sandbox) Host() string {
 
 // Target opens one raw call to the sandbox, with a fresh key.
 func (s *Sandbox) Target() *api.Target {
-	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host()}
+	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load()}
 }
+
+// BeImpatient makes the handle's calls fail with api.Interrupted once they have waited a second for somebody else to resume the sandbox.
+func (s *Sandbox) BeImpatient() { s.impatient.Store(true) }
 
 // observe notes the generation of an answer, if it is the handle's first.
 func (s *Sandbox) observe(generation uint64) {
@@ -144,7 +150,7 @@ func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 // state, and leaves a live one as it is. Of the options it uses Host and Queue.
 // If etcd has been restored from a backup, or a Pause came after a loss, and no call has yet failed for that, the next one does. Resume again after that.
 // A raw call with Target does not count as that one.
-// Client.Resume also returns warnings about what the pause could not keep.
+// WithWarnings says where warnings about what the pause could not keep go.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
 	return s.alone(ctx, s.client.Resume, only(options))
 }
@@ -158,6 +164,11 @@ func (s *Sandbox) Destroy(ctx context.Context) error {
 }
 
 func (s *Sandbox) alone(ctx context.Context, do func(context.Context, Batch) ([]*api.Outcome, error), o Options) error {
-	_, err := do(ctx, Batch{Sandboxes: []*Sandbox{s}, Host: o.Host, Queue: o.Queue})
+	outcomes, err := do(ctx, Batch{Sandboxes: []*Sandbox{s}, Host: o.Host, Queue: o.Queue})
+	for _, outcome := range outcomes {
+		for _, text := range outcome.Warnings {
+			s.client.warn(s.ID, text)
+		}
+	}
 	return err
 }

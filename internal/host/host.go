@@ -212,6 +212,7 @@ func (h *Host) open() (err error) {
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = h.governor.AdmitWake, h.governor.AdmitCapture, h.governor.AdmitTrial
 	config.Keeper, config.Disk, config.Store = h.given.Keeper, h.disk, &h.store
+	config.Level = h.ledger.Level
 	config.Fenced = func() bool { return !h.given.Fence.Open() }
 	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
 		return err

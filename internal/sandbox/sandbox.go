@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
@@ -26,7 +27,6 @@ import (
 )
 
 const (
-	stateVersion = 1
 	// wholeGate is the weight that holds a gate alone.
 	wholeGate = 1 << 30
 	// firstUptime is where the clocks of a sandbox made from an image begin.
@@ -54,16 +54,19 @@ type Options struct {
 type Sandbox struct {
 	rt       *Runtime
 	id       string
+	level    level.Level
 	growth   *DiskGrowth // as of Start
 	spec     *api.Spec
 	limits   *api.Limits
 	tree     snapshot.Tree // the files that it started with
 	origin   []pack.ID
-	offsets  jail.Clocks // from the host's clocks to the sandbox's
+	offsets  jail.Clocks // as of Start; see clockOffsets
 	commands *commands
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
+	// rewound is by how many nanoseconds its restore has put its clocks back.
+	rewound atomic.Int64
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
@@ -185,7 +188,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
-	s.warnings = state.Warnings
+	s.warnings, s.level = state.Warnings, rt.levelFor(state)
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
@@ -279,11 +282,15 @@ func decodeState(data []byte) (*State, error) {
 		return &State{MonotonicNs: int64(firstUptime), BoottimeNs: int64(firstUptime)}, nil
 	}
 	state := &State{}
-	if err := proto.Unmarshal(data, state); err != nil {
+	unknown, err := level.Unmarshal(data, state)
+	if err != nil {
 		return nil, api.Errorf(api.Corrupt, "the snapshot's state: %v", err)
 	}
-	if state.Version != stateVersion {
-		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads %d", state.Version, stateVersion)
+	if state.Version == 0 || level.Level(state.Version) > level.Top {
+		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads 1 to %d", state.Version, level.Top)
+	}
+	if unknown != "" {
+		return nil, api.Errorf(api.Incompatible, "the snapshot needs a newer Forkyard, for %s", unknown)
 	}
 	for _, c := range state.Commands.GetCommands() {
 		if c.Info == nil || c.Stdout == nil || c.Stderr == nil || c.Stdin == nil || c.Exit == nil && c.Info.Pid < 2 {
@@ -309,9 +316,6 @@ func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSi
 
 // Warnings says what the pause that the sandbox was started from could not keep as it was.
 func (s *Sandbox) Warnings() []string { return s.warnings }
-
-// clocks reads the sandbox's clocks, which run on while it is parked.
-func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.offsets) }
 
 func (s *Sandbox) current() *run {
 	s.mu.Lock()

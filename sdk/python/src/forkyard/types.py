@@ -17,6 +17,8 @@ class Saved:
     at: datetime | None
     #: Its host was stopping and could not capture its processes, so it has its files alone.
     files_only: bool = False
+    #: As in SnapshotInfo.
+    untried: str = ""
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,8 @@ class SnapshotInfo:
     #: What taking it added to the store.
     new_bytes: int
     logical_bytes: int
+    #: Why it was not restored on trial before it was saved, so that a fork may raise Incompatible. It is usually empty.
+    untried: str = ""
 
 
 @dataclass(frozen=True)
@@ -228,6 +232,8 @@ class Result:
     oom_kills: int = 0
     #: A likely cause of its failure that its own output does not give, such as closed egress.
     hint: str = ""
+    #: A filter that it left running, such as `tee` or `sort`, still had its output open: more may have been to come.
+    output_cut: bool = False
 
     @property
     def stalled(self) -> float:
