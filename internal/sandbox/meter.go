@@ -16,8 +16,8 @@ import (
 // threadInterval keeps the looks at a sandbox with very many threads to about a twentieth of a core.
 const threadInterval = 500 * time.Microsecond
 
-// A gauge is what the meter knows of one sandbox, as of its last look. Only the meter's loop uses it.
-type gauge struct {
+// A reading is what the meter knows of one sandbox, as of its last look. Only the meter's loop uses it.
+type reading struct {
 	at     time.Time
 	status *health.Status
 	look   stall.Look
@@ -54,15 +54,15 @@ func (rt *Runtime) meter(ctx context.Context) {
 			if status := rt.health.Status(); s.isDueForALook(status) {
 				s.measure(status, all)
 			}
-			next.store += s.gauge.look.Loading()
-			next.disk += s.gauge.look.Writing()
+			next.store += s.reading.look.Loading()
+			next.disk += s.reading.look.Writing()
 		}
 		all = next
 	}
 }
 
 func (s *Sandbox) isDueForALook(status *health.Status) bool {
-	g := &s.gauge
+	g := &s.reading
 	elapsed := time.Since(g.at)
 	if elapsed < time.Duration(len(g.threads.threads))*threadInterval {
 		return false
@@ -74,7 +74,7 @@ func (s *Sandbox) isDueForALook(status *health.Status) bool {
 
 // measure looks at the sandbox, and charges it for the time since the last look.
 func (s *Sandbox) measure(status *health.Status, all waiters) {
-	g, r, now := &s.gauge, s.current(), time.Now()
+	g, r, now := &s.reading, s.current(), time.Now()
 	since, conditions := g.at, status.Since(g.status)
 	conditions.Store.Waiting, conditions.Disk.Waiting = all.store, all.disk
 	if r != g.run {

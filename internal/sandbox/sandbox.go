@@ -31,6 +31,8 @@ const (
 	wholeGate = 1 << 30
 	// firstUptime is where the clocks of a sandbox made from an image begin.
 	firstUptime = time.Hour
+	// levelOneProcesses is the default limit of the builds of that level, which could not fork a sandbox with more.
+	levelOneProcesses = 1024
 )
 
 // Options say how to start a sandbox.
@@ -43,6 +45,8 @@ type Options struct {
 	Child bool
 	// FilesOnly leaves out the state's processes and commands, for one that cannot be restored. Warnings says so.
 	FilesOnly bool
+	// FromImage is set if the state is an image's.
+	FromImage bool
 	// Displaced is for how long it has been paused with no client having asked for that.
 	Displaced time.Duration
 
@@ -67,14 +71,17 @@ type Sandbox struct {
 	trial    bool // see Options
 	// rewound is by how many nanoseconds its restore has put its clocks back.
 	rewound atomic.Int64
+	// leftImage is when it or an ancestor was started from an image.
+	leftImage time.Time
+	fromImage bool // see Options
 	// limitKills counts the processes of the present run that watchLimit has killed.
 	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
-	grown ownGrowth
-	gauge gauge
-	late  lateWork
+	grown   ownGrowth
+	reading reading
+	late    lateWork
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 	// booting is set while Start restores it.
@@ -189,10 +196,14 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings, s.level = state.Warnings, rt.levelFor(state)
+	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
+		s.limits.Processes = levelOneProcesses
+	}
+	s.leaveImage(state, opts.FromImage)
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
-	s.gauge = gauge{at: time.Now(), status: rt.health.Status()}
+	s.reading = reading{at: time.Now(), status: rt.health.Status()}
 	if !opts.Child {
 		chargePause(state.Commands)
 		interruptForWallClock(state.Commands, state.Agenda, time.Now())
@@ -262,6 +273,9 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 		if len(state.Processes) == 0 { // only its files were saved
 			image = nil
 		}
+		if s.fromImage {
+			_ = s.files().makeDirs(s.absolute(""), rootUser, 0o755) // or else its commands say what is wrong
+		}
 		if err := s.launch(ctx, image, options); err != nil {
 			return err
 		}
@@ -305,7 +319,7 @@ func withDefaults(l *api.Limits) *api.Limits {
 	return &api.Limits{
 		MemoryMb:  min(cmp.Or(l.GetMemoryMb(), 2048), mostMB),
 		DiskMb:    min(cmp.Or(l.GetDiskMb(), 10240), mostMB),
-		Processes: min(cmp.Or(l.GetProcesses(), 1024), 1<<21),
+		Processes: min(cmp.Or(l.GetProcesses(), api.DefaultProcesses), 1<<21),
 		Cpus:      min(cmp.Or(l.GetCpus(), api.DefaultCPUs), api.MaxCPUs),
 		CpuWeight: cmp.Or(l.GetCpuWeight(), 100),
 		OpenFiles: cmp.Or(l.GetOpenFiles(), 4096),

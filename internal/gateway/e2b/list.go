@@ -109,7 +109,7 @@ func (h *Handler) list(w http.ResponseWriter, r *http.Request) error {
 	return page(w, r, labels, func(req *api.ListRequest) (items []listed, next string, err error) {
 		res, err := client.Call(r.Context(), h.yard, h.yard.Yard.ListSandboxes, req)
 		for _, box := range res.GetSandboxes() {
-			if !ended(box) && box.Labels[labelHelper] == "" && !box.Created.AsTime().Before(since) &&
+			if !isLost(box) && box.Labels[labelHelper] == "" && !box.Created.AsTime().Before(since) &&
 				(states == "" || strings.Contains(states, stateOf(box))) &&
 				(!query.Has("template") || imageName(query.Get("template")) == templateOf(box)) {
 				items = append(items, newListed(box.Created.AsTime(), box.Id, summary(box)))
