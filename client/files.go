@@ -20,7 +20,7 @@ func (s *Sandbox) Read(ctx context.Context, path string) ([]byte, error) {
 }
 
 // Download copies a file to w, carrying on from where a cut stream stopped. If what w has is no longer the file's
-// beginning by then, it is Interrupted. So it is if a job that a fault has harmed may have written it, but for AcceptInterrupted.
+// beginning by then, it is Interrupted. So it is, once, if a fault has harmed a background job, but for AcceptInterrupted.
 func (s *Sandbox) Download(ctx context.Context, path string, w io.Writer) error {
 	return s.download(ctx, path, w, s.client.acceptsInterrupted)
 }
@@ -129,7 +129,7 @@ func (s *Sandbox) Move(ctx context.Context, from, to string) error {
 }
 
 func (s *Sandbox) pathRequest(path string) *api.PathRequest {
-	req := &api.PathRequest{Target: s.Target()}
+	req := &api.PathRequest{Target: s.Target(), AcceptInterrupted: s.client.acceptsInterrupted}
 	req.Path, req.RawPath = api.SplitPath(path)
 	return req
 }

@@ -47,7 +47,7 @@ type Options struct {
 	FilesOnly bool
 	// FromImage is set if the state is an image's.
 	FromImage bool
-	// Displaced is how long ago its host paused it, if no client has asked for that.
+	// Displaced is for how long it has been paused with no client having asked for that.
 	Displaced time.Duration
 
 	// trial has the start end in errRebuilt, just before the programs would run.
@@ -79,8 +79,9 @@ type Sandbox struct {
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
-	grown  ownGrowth
-	slowed slowSpell
+	grown   ownGrowth
+	reading reading
+	late    lateWork
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 	// booting is set while Start restores it.
@@ -202,6 +203,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
+	s.reading = reading{at: time.Now(), status: rt.health.Status()}
 	if !opts.Child {
 		chargePause(state.Commands)
 		interruptForWallClock(state.Commands, state.Agenda, time.Now())

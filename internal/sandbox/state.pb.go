@@ -230,10 +230,8 @@ type Mark struct {
 	// Zero stands for any.
 	Session uint32 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	// When the fault began, on the sandbox's monotonic clock.
-	SinceNs int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
-	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// When the first fault began that it stands for, on the wall clock, which files' times are on.
-	FirstUnixNs   int64 `protobuf:"varint,4,opt,name=first_unix_ns,json=firstUnixNs,proto3" json:"first_unix_ns,omitempty"`
+	SinceNs       int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,13 +285,6 @@ func (x *Mark) GetReason() string {
 		return x.Reason
 	}
 	return ""
-}
-
-func (x *Mark) GetFirstUnixNs() int64 {
-	if x != nil {
-		return x.FirstUnixNs
-	}
-	return 0
 }
 
 // DiskRoom is a process.Image's Room.
@@ -433,6 +424,8 @@ type CommandTable struct {
 	OldKeys  uint64  `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
 	AgedAtNs int64   `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
 	Marks    []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	// How long its jobs have stood still unknown to their caller, and have yet to make up.
+	OwedNs int64 `protobuf:"varint,50,opt,name=owed_ns,json=owedNs,proto3" json:"owed_ns,omitempty"`
 	// The wall clock at the capture, if a command was running. It tells how long a pause was.
 	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
 	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
@@ -519,6 +512,13 @@ func (x *CommandTable) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *CommandTable) GetOwedNs() int64 {
+	if x != nil {
+		return x.OwedNs
+	}
+	return 0
 }
 
 func (x *CommandTable) GetSavedAtUnixNs() int64 {
@@ -977,12 +977,11 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\rbusy_sessions\x18, \x03(\rR\fbusySessions\x1a@\n" +
 	"\x12WallDeadlinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"Y\n" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\"\n" +
-	"\rfirst_unix_ns\x18\x04 \x01(\x03R\vfirstUnixNs\"N\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reasonJ\x04\b\x04\x10\x05\"N\n" +
 	"\bDiskRoom\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x03R\x03own\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\x03R\tinherited\x12\x12\n" +
@@ -992,7 +991,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xd8\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xf1\x02\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -1002,7 +1001,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
 	"\n" +
 	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12,\n" +
-	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12'\n" +
+	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12\x17\n" +
+	"\aowed_ns\x182 \x01(\x03R\x06owedNs\x12'\n" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +

@@ -171,7 +171,7 @@ class AsyncSandbox(Uncopied):
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
         """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted.
 
-        So it does, once, if a background job that a fault has harmed may have written them.
+        So it does, once for each path, if a fault has harmed a background job. So do `stat` and `listdir`.
         """
         data = bytearray()
         async for piece in self._read_pieces(path, offset, length):
@@ -316,12 +316,13 @@ class AsyncSandbox(Uncopied):
 
     @contextmanager
     def _counting_delay(self, method: str) -> Iterator[None]:
-        began = time.monotonic()
+        delays = self._transport.delays
+        began = time.monotonic() - (delays.own if delays else 0)
         try:
             yield
         finally:
-            if self._transport.delays and method in _PROMPT_CALLS:
-                self._transport.delays.waited_since(began)
+            if delays and method in _PROMPT_CALLS:
+                delays.waited_since(began + delays.own)
 
     @contextmanager
     def _noting_loss(self, target: Message) -> Iterator[None]:

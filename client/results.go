@@ -1,0 +1,15 @@
+package client
+
+import (
+	"context"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// StatResult is Stat for a path that may be scored, whatever the client accepts.
+func (s *Sandbox) StatResult(ctx context.Context, path string) (*api.FileInfo, error) {
+	req := s.pathRequest(path)
+	req.AcceptInterrupted = false
+	res, err := guestCall(ctx, s, s.client.Guest.Stat, req)
+	return res.GetInfo(), err
+}
