@@ -69,6 +69,8 @@ type Sandbox struct {
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
+	// topBitInodes is as in State.
+	topBitInodes bool
 	// rewound is by how many nanoseconds its restore has put its clocks back.
 	rewound atomic.Int64
 	// leftImage is when it or an ancestor was started from an image.
@@ -181,6 +183,8 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	state, err := decodeState(manifest.State)
 	if opts.FilesOnly {
 		state, err = withoutProcesses(state), nil
+	} else if err == nil {
+		err = convertEarlier(state)
 	}
 	if err != nil {
 		return nil, err
@@ -196,6 +200,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings, s.level = state.Warnings, rt.levelFor(state)
+	s.topBitInodes = state.TopBitInodes && len(state.Processes) > 0
 	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
 		s.limits.Processes = levelOneProcesses
 	}

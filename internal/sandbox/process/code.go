@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -104,7 +106,14 @@ type searcher struct {
 	sandbox *Sandbox
 	budget  *stubs.Budget
 	seen    map[fileID]*stubs.Findings
+	// onlyRecalls makes it fail with errNotSearched for a file whose findings the sandbox lacks.
+	onlyRecalls bool
 }
+
+var (
+	errNotSearched = errors.New("its code has yet to be searched")
+	errUnread      = errors.New("the store has not given its code") // which may pass
+)
 
 func (s *Sandbox) newSearcher(ctx context.Context) *searcher {
 	return &searcher{ctx: ctx, sandbox: s, budget: stubs.NewBudget(), seen: map[fileID]*stubs.Findings{}}
@@ -117,6 +126,11 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 		return nil, fmt.Errorf("%smaps: %w: %w", dir, tracee.ErrGone, err)
 	}
 	defer unix.Close(maps)
+	return s.codeIn(dir, maps)
+}
+
+// codeIn is codeOf for a caller that has the process's maps open.
+func (s *searcher) codeIn(dir string, maps int) (code []stubs.Code, err error) {
 	s.sandbox.mu.Lock()
 	bases := s.sandbox.bases
 	s.sandbox.mu.Unlock()
@@ -145,7 +159,7 @@ func (s *searcher) codeOf(dir string) (code []stubs.Code, err error) {
 				return nil, err
 			}
 		}
-		s.budget.Instructions -= int64(len(s.seen[id].Sites)) * stubs.SiteCost
+		s.budget.Instructions -= int64(len(s.seen[id].Sites)+len(s.seen[id].LaterSites)) * stubs.SiteCost
 		next := stubs.Code{Start: m.Start, End: m.End, Offset: m.Offset, Shared: m.Shared, Findings: s.seen[id]}
 		if n := len(code); n > 0 && continues(code[n-1], next) {
 			code[n-1].End = next.End
@@ -161,22 +175,26 @@ func continues(a, b stubs.Code) bool {
 
 // findingsOf takes a link in /proc to a mapped file.
 func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
+	var st unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, link, 0, unix.STATX_BASIC_STATS, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
+		if found := s.sandbox.searched.get(stampOf(&st)); found != nil && stubs.Edition(found.Edition) >= s.sandbox.edition() {
+			return found, nil
+		}
+	}
+	if s.onlyRecalls {
+		return nil, errNotSearched
+	}
 	// The process may be running, and map another file there at any time.
 	fd, err := unix.Open(link, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: %w", link, tracee.ErrGone, err)
 	}
 	defer unix.Close(fd)
-	var st unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &st); err != nil {
 		return nil, fmt.Errorf("%s: %w", link, err)
 	}
 	if st.Mode&unix.S_IFMT != unix.S_IFREG {
 		return new(stubs.Findings), nil
-	}
-	key := stampOf(&st)
-	if found := s.sandbox.searched.get(key); found != nil {
-		return found, nil
 	}
 	found, err := s.search(fmt.Sprintf("/proc/self/fd/%d", fd), &st)
 	if errors.Is(err, stubs.ErrTooMuchCode) {
@@ -184,21 +202,21 @@ func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("searching a program's code: %w", err)
 	}
-	s.sandbox.searched.add(key, found)
+	s.sandbox.searched.add(stampOf(&st), found)
 	return found, nil
 }
 
 // search avoids reading through the sandbox's mount. Its inotify watches would report that, and all of an inherited
 // file's code would join its working set.
 func (s *searcher) search(link string, st *unix.Statx_t) (*stubs.Findings, error) {
-	file, blob := s.locate(link, st)
-	if blob != nil {
-		if found, ok := searchedContents.GetIfPresent(blob.Hash()); ok {
+	file, data := s.locate(link, st)
+	if data != nil {
+		if found, ok := searchedContents.GetIfPresent(data.Hash()); ok {
 			return found, nil
 		}
-		found, err := stubs.Search(s.ctx, blobReader{s, *blob}, blob.Size(), s.budget)
+		found, err := stubs.Search(s.ctx, &blobReader{searcher: s, blob: *data}, data.Size(), s.budget)
 		if err == nil {
-			searchedContents.Set(blob.Hash(), found)
+			searchedContents.Set(data.Hash(), found)
 		}
 		return found, err
 	}
@@ -250,8 +268,28 @@ func (s *searcher) locate(link string, st *unix.Statx_t) (*os.File, *snapshot.Bl
 type blobReader struct {
 	*searcher
 	blob snapshot.Blob
+	// fetched is the latest part that was fetched ahead, and ends has where reads have ended.
+	fetched snapshot.Range
+	ends    map[int64]bool
 }
 
-func (r blobReader) ReadAt(p []byte, offset int64) (int, error) {
-	return r.blob.ReadAt(r.ctx, r.sandbox.disk.Reader, p, offset)
+// ReadAt fetches ahead once reads follow each other, since a program that starts may be waiting.
+func (r *blobReader) ReadAt(p []byte, offset int64) (int, error) {
+	const leastAhead, mostAhead = 2 << 20, 16 << 20
+	reader := r.sandbox.disk.Reader
+	if cache, ok := reader.(snapshot.Prefetcher); ok && r.ends[offset] && (offset < r.fetched.Offset || offset >= r.fetched.End()) {
+		r.fetched = snapshot.Range{Offset: offset, Length: min(max(2*r.fetched.Length, leastAhead), mostAhead, r.blob.Size()-offset)}
+		r.blob.LoadNodes(r.ctx, reader, []snapshot.Range{r.fetched})
+		refs, _ := r.blob.Refs(r.ctx, reader, offset, r.fetched.Length) // the read meets any error again
+		_ = cache.Prefetch(r.ctx, refs)
+	}
+	if r.ends == nil {
+		r.ends = map[int64]bool{}
+	}
+	r.ends[offset+int64(len(p))] = true
+	n, err := r.blob.ReadAt(r.ctx, reader, p, offset)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, chunk.ErrCorrupt) && !errors.Is(err, blob.ErrNotFound) {
+		err = fmt.Errorf("%w: %w", errUnread, err)
+	}
+	return n, err
 }
