@@ -50,6 +50,7 @@ type Restorer struct {
 	slaves []int          // by terminal
 	last   []func()       // for Finish
 
+	attached         attachment // the latest
 	originals        map[originalKey]*Original
 	sharingListeners map[uint16]int // slots of those with SO_REUSEPORT, by port
 }
@@ -83,6 +84,7 @@ func (r *Restorer) Begin(init Task) error {
 		return r.err
 	}
 	r.fillMemoryDir()
+	r.restoreDev()
 	r.openPaths()
 	r.openGhosts()
 	if err = r.flush(); errors.Is(err, unix.ENOSPC) {
