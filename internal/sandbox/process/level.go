@@ -57,7 +57,7 @@ func checkStubs(ctx context.Context, s *state.State, blobs []snapshot.Blob, read
 		if len(m.GetStubs()) == 0 || m.Own == 0 || int(m.Own) > len(blobs) {
 			continue
 		}
-		page := make([]byte, stubs.PageSize)
+		page := make([]byte, pageSize)
 		if _, err := blobs[m.Own-1].ReadAt(ctx, reader, page, int64(m.Stubs[0].GetAddress())); err != nil {
 			return fmt.Errorf("reading the stubs of process %d: %w", p.Pid, err)
 		}

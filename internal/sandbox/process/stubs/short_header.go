@@ -4,7 +4,7 @@ package stubs
 // wrote the same version of state. Such a page has code in that place, which Header would overwrite.
 func HasShortHeader(page []byte) bool {
 	const mostPID, mostSeconds, mostMicroseconds = 1 << 22, 1 << 40, 1e6
-	list := page[descendantsAt : descendantsAt+descendantsSize]
+	list := page[descendantsAt:First.headerSize()]
 	for ; len(list) >= descendantSize; list = list[descendantSize:] {
 		if max(le.Uint32(list), le.Uint32(list[4:])) > mostPID {
 			return true
