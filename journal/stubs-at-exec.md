@@ -44,7 +44,7 @@ A program makes that call once its libraries are mapped, with one thread and no 
   `/` turned out to be one, on every disk: it has the upper layer's 12, as has an image's first file.
 
 ## Cost
-COSTS
+`BenchmarkExec` times a start in a fork. The first form added 1.15 ms to each.
 
 ## What failed
 - **The first form assembled every stub at every start,** read `/proc/PID/status` and listed all mappings. That added 1.15 ms. Now a file's stubs are assembled once, and moved by adding to their distances.
