@@ -102,6 +102,6 @@ Most early figures come from a machine that was shared and very busy, and say so
 
 ## Bugs
 Each `bug-*.md` is one bug: its ids, how it showed, its cause, its fix, its test, what the fix cost, and who tried to break it how. Unlike the
-entries above, these are kept up to date. The open ones are listed in the [README](../README.md#known-issues). To find one by its id:
+entries above, these are kept up to date. The open ones are listed in the [README](../docs/known-issues.md). To find one by its id:
 
     grep -lw MEM-1 journal/bug-*.md

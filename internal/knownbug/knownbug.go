@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that the README lists as open.
+// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists.
 //
 //	func TestPipesKeepTheirBytes(t *testing.T) {
 //		if knownbug.Shows(t, "ST-1", `\d+ bytes are missing`) {
@@ -28,7 +28,7 @@ import (
 // variable names the test that a child process is to run as a plain one.
 const variable = "FORKYARD_KNOWN_BUG"
 
-var errPassed = errors.New("the test passes: if the bug is fixed, remove its mark and its line in the README")
+var errPassed = errors.New("the test passes: if the bug is fixed, remove its mark and its line in docs/known-issues.md")
 
 // Shows must come first in its test, which must return if it reports true. It runs the test again in a child
 // process, where it reports false, and fails unless the child fails with output that matches the regular expression.

@@ -32,15 +32,15 @@ func readDifferences(t *testing.T) (all differences) {
 		check(t, err)
 		return string(text)
 	}
-	readme, documented := read("../../README.md"), strings.Join(strings.Fields(read("../../docs/process-state.md")), " ")
+	known, documented := read("../../docs/known-issues.md"), strings.Join(strings.Fields(read("../../docs/process-state.md")), " ")
 	var group difference
 	for line := range strings.Lines(read("testdata/differences.txt")) {
 		switch fields := strings.Fields(line); {
 		case len(fields) == 0 || strings.HasPrefix(fields[0], "#"):
 		case line[0] != '\t':
 			group = difference{bug: fields[0], always: fields[1] != "sometimes", reason: strings.Join(fields[2:], " ")}
-			if !strings.Contains(readme, "| ["+group.bug+"](") {
-				t.Errorf("the README's known issues do not have %s", group.bug)
+			if !strings.Contains(known, "| ["+group.bug+"](") {
+				t.Errorf("docs/known-issues.md does not have %s", group.bug)
 			}
 			if !strings.Contains(documented, group.reason) {
 				t.Errorf("docs/process-state.md does not say %q", group.reason)

@@ -1,4 +1,4 @@
-"""The one way to mark a test as expected to fail, for a bug that the README lists as open.
+"""The one way to mark a test as expected to fail, for a bug that docs/known-issues.md lists.
 
     @pytest.mark.bug("ST-1", r"\\d+ bytes are missing")
 
@@ -32,7 +32,7 @@ def pytest_runtest_makereport(item, call):
     elif report.passed and sometimes:
         report.wasxfail = f"{bug} did not show this time"
     elif report.passed:
-        fail("the test passes: if the bug is fixed, remove its mark and its line in the README")
+        fail("the test passes: if the bug is fixed, remove its mark and its line in docs/known-issues.md")
     elif re.search(failure, seen, re.DOTALL):
         # This is how pytest spells an expected failure, once the test has run.
         report.outcome, report.wasxfail = "skipped", f"{bug} shows: {seen.splitlines()[0][:400]}"

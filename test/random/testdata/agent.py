@@ -6,7 +6,7 @@ R = random.Random(SEED)
 libc = ctypes.CDLL(None, use_errno=True)
 
 def avoids(bug):
-    """Marks what is left out for an open bug of the README."""
+    """Marks what is left out for a bug of docs/known-issues.md."""
     return bug not in sys.argv[2].split(",")
 
 def ck(result):

@@ -1,4 +1,4 @@
-"""The rarer forms of bugs whose first test is in another file. Each is a claim of the README's known issues."""
+"""The rarer forms of bugs whose first test is in another file. Each is a claim of docs/known-issues.md."""
 
 import socket
 

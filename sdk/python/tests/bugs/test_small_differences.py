@@ -1,4 +1,4 @@
-"""More forms of bugs whose first test is in another file. Each is a claim of the README's known issues."""
+"""More forms of bugs whose first test is in another file. Each is a claim of docs/known-issues.md."""
 
 import pytest
 from e2b import Sandbox, Template
