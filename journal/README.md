@@ -100,8 +100,18 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Providers for Harbor and Inspect fork a prepared task](providers.md)
 - [The command log is part of a sandbox's state](command-log.md)
 
+**Wrong answers and losses, by their causes**
+- [Stubs at `exec`](stubs-at-exec.md), and [an attempt to hide a copy's `ctime`](hidden-ctimes.md)
+- [One meter of lost time](one-meter.md), and [reads from a distant store](distant-store.md)
+- [When a time to live may end a sandbox](expiry.md); [saving what fits](salvage.md)
+- [As a container](as-a-container.md); [copies](copies.md); [a build's mounts](build-mounts.md); [registries](registries.md)
+- [What E2B's protocol cannot carry](e2b-refusals.md); [handles and warnings](handles-and-warnings.md); [no keys in the clear](no-keys-in-the-clear.md)
+- [Unread input](unread-input.md); [a stop ends a call](a-stop-ends-a-call.md); [state that the kernel hides](state-the-kernel-hides.md)
+- [A cluster's level](cluster-level.md), and [the saves of earlier builds](earlier-saves.md)
+- [CI in lanes](ci-lanes.md); [an independent check of these cures](check-of-the-cures.md)
+
 ## Bugs
 Each `bug-*.md` is one bug: its ids, how it showed, its cause, its fix, its test, what the fix cost, and who tried to break it how. Unlike the
-entries above, these are kept up to date. The open ones are listed in the [README](../docs/known-issues.md). To find one by its id:
+entries above, these are kept up to date. The open ones are listed in [docs/known-issues.md](../docs/known-issues.md). To find one by its id:
 
     grep -lw MEM-1 journal/bug-*.md
