@@ -36,7 +36,7 @@ func (h *Host) overdue(lives map[string]*api.Life) (ids []string) {
 // noteOutages records when all sandboxes' calls may have been waiting.
 func (h *Host) noteOutages() {
 	for last := time.Now(); sleep(h.life, leastWait/2); last = time.Now() {
-		if h.inOutage(h.life) {
+		if h.troubledSince(last.Add(-2 * stall.Interval)) {
 			h.mu.Lock()
 			h.outages.Add(last.Add(-stall.Tolerated))
 			h.mu.Unlock()

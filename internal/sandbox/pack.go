@@ -39,6 +39,9 @@ func (s *Sandbox) ReadArchive(ctx context.Context, req *api.PathRequest, send fu
 	pieces := bufio.NewWriterSize(sendWriter(send), readPiece)
 	p := &packer{sandbox: s, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}}
 	err := s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) (err error) {
+		if err := s.tellOfMarks("pack", name, req.AcceptInterrupted); err != nil {
+			return err
+		}
 		p.top, err = root.resolve(name, 0)
 		return err
 	})
@@ -162,7 +165,7 @@ func (p *packer) open(root rootFS, whole, name string) (h *tar.Header, f *os.Fil
 		if f, err = root.openRegular(whole, unix.O_RDONLY); err != nil {
 			return nil, nil, err
 		}
-		h.Typeflag, h.Size, err = tar.TypeReg, st.Size, p.sandbox.commands.checkRead(f)
+		h.Typeflag, h.Size = tar.TypeReg, st.Size
 	default:
 		return nil, nil, nil
 	}
