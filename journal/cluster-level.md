@@ -44,3 +44,5 @@ the raise may finish its deletions. That is safe: a pack that no root reached th
 ## Tests
 `test/upgrade` runs 4cffd5c6's real roles: running, frozen across the raise, and started after it. A first form of that test froze a host's daemon to have something to fence. Its warden killed it, as it should;
 the test now registers a member that never renews.
+One run then lost its frozen janitor, with nothing in its log, at the moment when the shell that had started the test in the background exited. A stopped `sleep` died of `SIGHUP` in the same way.
+Old roles now have process groups of their own, as those of `up` do.

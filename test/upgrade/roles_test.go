@@ -95,7 +95,8 @@ func join(t *testing.T, c *clustertest.Cluster, role, name string) *oldRole {
 	if role == "host" {
 		end = syscall.SIGQUIT // it then kills its sandboxes and cleans up, without waiting for etcd
 	}
-	r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: end}
+	// In the test's own group, one that is frozen would be hung up when the shell that started the test exits.
+	r.cmd.Stdout, r.cmd.Stderr, r.cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: end, Setpgid: true}
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // the death signal follows the thread
@@ -105,11 +106,11 @@ func join(t *testing.T, c *clustertest.Cluster, role, name string) *oldRole {
 	}()
 	check(t, <-started)
 	t.Cleanup(func() {
-		if text := r.said(); t.Failed() {
-			t.Logf("the old %s %s:\n%s", role, name, text[max(0, len(text)-4000):])
-		}
 		r.signal(end)
 		<-r.ended
+		if text := r.said(); t.Failed() {
+			t.Logf("the old %s %s (%v):\n%s", role, name, r.cmd.ProcessState, text[max(0, len(text)-4000):])
+		}
 	})
 	return r
 }
