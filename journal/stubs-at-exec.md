@@ -44,7 +44,24 @@ A program makes that call once its libraries are mapped, with one thread and no 
   `/` turned out to be one, on every disk: it has the upper layer's 12, as has an image's first file.
 
 ## Cost
-`BenchmarkExec` times a start in a fork. The first form added 1.15 ms to each.
+**The bar was 0.3 ms for an `exec`, and it is missed: 0.66 ms.** `BenchmarkExec` and `BenchmarkFirstAnswer`, in ms, from three alternating runs on 32 idle cores of an AMD EPYC under KVM:
+
+| | Before (5d41f572) | With stubs (ee5b5e39) | First form (386319bb), on another machine |
+|---|---|---|---|
+| `true` | 0.81, 0.73, 0.79 | 1.67, 1.44, 1.44 | 2.07, 2.04, 1.96; before 0.85, 0.81, 0.88 |
+| An empty static program | 0.62, 0.58, 0.58 | 1.18, 1.15, 1.03 | 1.43, 1.38, 1.41 |
+| `bash -c :` | 1.93, 1.73, 2.00 | 2.66, 2.48, 2.35 | 3.12, 3.11, 2.97 |
+| `python3 -SIc pass` | 11.1, 9.3, 8.9 | 12.3, 10.7, 11.9 | 13.2, 12.8, 12.4; before 11.5, 10.7, 10.4 |
+| A fork and its first answer | 18.2, 15.7, 15.4 | 20.6, 16.9, 19.0 | 20.6, 20.5, 19.7; before 18.5, 17.8, 18.2 |
+
+Of the 0.66 ms, the daemon's profile has 0.44: 0.11 to write 19 pages of glibc and two of stubs, 0.08 to read and patch them, 0.04 to name the files, 0.06 for the two notices, and most of the rest in `/proc`.
+The other 0.22 is outside it, probably in waking each side twice and in freeing the copies. The prototype's 0.1 ms had one notice, a third of the pages, and checked nothing before it wrote.
+Each process holds those 21 pages, 84 KiB, and a restore writes more of them than before. The main job was not timed.
+
+What is left to try:
+- Have the detour map the patched pages from a file that the host shares, which needs no second notice, copy or check. Captures would have to know that file.
+- Leave the five pages that only have the calls on affinity to `answered.go`. That gives up part of KN-15.
+- The first start of a program on a host waits for a search of all its code. Imports could store the findings. A cold start of a large program, such as Node, was not timed.
 
 ## What failed
 - **The first form assembled every stub at every start,** read `/proc/PID/status` and listed all mappings. That added 1.15 ms. Now a file's stubs are assembled once, and moved by adding to their distances.
