@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -350,6 +351,9 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 		if !record.Paused() || record.PausedBy(req.Key) {
 			others = append(others, record)
 			continue
+		}
+		if record.Displaced {
+			record.AskedAt = time.Now()
 		}
 		record.OnHold, record.Displaced = record.OnHold || req.Hold, false
 		record.NoteIdleCall(req.Key)

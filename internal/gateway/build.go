@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -21,8 +22,9 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 	if err := cmp.Or(checkImageName(req.Name), checkNetwork(req.Network)); err != nil {
 		return nil, err
 	}
+	dockerfile := cmp.Or(string(req.RawDockerfile), req.Dockerfile)
 	archive := &contextReader{in: in, unread: req.Tar}
-	files, err := builder.ContextFromTar(archive, req.Dockerfile)
+	files, err := builder.ContextFromTar(archive, dockerfile)
 	if err != nil {
 		return nil, err
 	}
@@ -34,12 +36,13 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 
 	log := &logTail{}
 	layer, err := g.builder.Build(ctx, builder.Request{
-		Dockerfile: req.Dockerfile, Context: files, Args: req.Args, Target: req.Target,
+		Dockerfile: dockerfile, Context: files, Args: req.Args, Target: req.Target,
 		NoCache: req.NoCache, Network: req.Network, Log: log,
 	})
 	if err != nil {
 		failure := api.FailureOf(err)
-		return nil, api.Errorf(failure.Kind, "%s\n%s", failure.Message, log)
+		failure.Message += "\n" + strings.ToValidUTF8(log.String(), "\uFFFD")
+		return nil, failure.Err()
 	}
 	return g.builder.Publish(ctx, layer, req.Name)
 }

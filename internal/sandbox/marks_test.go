@@ -34,14 +34,14 @@ func (b box) settle() {
 
 func (b box) nextIsInterrupted() bool {
 	b.t.Helper()
-	b.commands.mu.Lock()
-	marked := len(b.commands.marks) > 0
-	b.commands.mu.Unlock()
-	exit := b.must(&api.ExecRequest{Script: "true"}).exit
-	if machineStalled(exit) {
-		return marked
+	return b.must(&api.ExecRequest{Script: "true"}).exit.Stalled.GetInterrupted()
+}
+
+func (b box) wantInterrupted(exit *api.Exit, want bool) {
+	b.t.Helper()
+	if exit.Stalled.GetInterrupted() != want {
+		b.t.Fatalf("it ended with %v, and interrupted should be %t", exit.Stalled, want)
 	}
-	return exit.Stalled.GetInterrupted()
 }
 
 func (b box) freezeFor(cause stall.Cause, d time.Duration) {
@@ -115,49 +115,38 @@ func testMarks(t *testing.T, y *yard) {
 			equal(t, b.nextIsInterrupted(), true)
 			equal(t, b.move(y).nextIsInterrupted(), false)
 		},
-		"InterruptTheReadOfWhatAProgramHasWrittenSince": func(t *testing.T) {
-			b := y.create(t, nil)
-			b.sh("echo old >/old")
-			b.leave("", `while not os.path.exists("/go"): time.sleep(0.1)`+"\n"+`open("/job", "w").write("late"); open("/done", "w"); signal.pause()`)
-			time.Sleep(2 * coarseTick)
+		"InterruptTheFirstFileCallOfEachKindForEachPath": func(t *testing.T) {
+			b := napping(t)
+			b.sh("mkdir /out; echo old >/out/old")
 			b.freezeFor(stall.Fence, longFault)
-			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/go", Data: []byte("ours")}))
-			eventually(t, "the job is done", func() bool {
-				_, err := b.Stat(t.Context(), &api.PathRequest{Path: "/done"})
-				return err == nil
-			})
-			read := func(b box, name string) error {
-				return b.ReadFile(t.Context(), &api.ReadFileRequest{Path: name}, func([]byte) error { return nil })
+			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/out/ours"}))
+			read := func(name string, accept bool) error {
+				return b.ReadFile(t.Context(), &api.ReadFileRequest{Path: name, AcceptInterrupted: accept}, func([]byte) error { return nil })
 			}
-			check(t, read(b, "/old"))
-			check(t, read(b, "/go"))
-			check(t, b.ReadFile(t.Context(), &api.ReadFileRequest{Path: "/job", AcceptInterrupted: true}, func([]byte) error { return nil }))
-			wantKind(t, read(b, "/job"), api.Interrupted)
-			check(t, read(b, "/job"))
-			// A later fault does not hide the first, and a read tells nobody who scores a command.
+			stat := func(name string, accept bool) error {
+				_, err := b.Stat(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
+				return err
+			}
+			list := func(name string, accept bool) error {
+				_, err := b.ListDir(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
+				return err
+			}
+			for _, call := range []struct {
+				do   func(string, bool) error
+				name string
+			}{{stat, "/out/old"}, {read, "/out/old"}, {read, "/out/ours"}, {list, "/out"}} {
+				check(t, call.do(call.name, true))
+				wantKind(t, call.do(call.name, false), api.Interrupted)
+				check(t, call.do(call.name, false))
+			}
+			wantKind(t, stat("/out/missing", false), api.Interrupted)
+			wantKind(t, stat("/out/missing", false), api.NotFound)
+			// A later fault is told too, and a file call tells nobody who scores a command.
 			b.harm("a test harms it")
+			wantKind(t, read("/out/old", false), api.Interrupted)
 			b = b.move(y)
-			check(t, read(b, "/old"))
-			wantKind(t, read(b, "/job"), api.Interrupted)
 			equal(t, b.nextIsInterrupted(), true)
-			check(t, read(b, "/job"))
-		},
-		"AreLeftOnWorkThatItsHostHasPutAside": func(t *testing.T) {
-			for _, test := range []struct {
-				job     string
-				away    time.Duration
-				notices bool
-			}{{"while True: pass", time.Minute, true}, {"while True: pass", 0, false}, {"time.sleep(1000)", time.Hour, false}} {
-				b := y.create(t, nil)
-				if b.leave("", test.job); test.away == time.Hour {
-					b.settle()
-				}
-				c, err := b.Stop(t.Context())
-				check(t, err)
-				b.Destroy()
-				equal(t, y.start(t, c.Root, Options{Displaced: test.away}).nextIsInterrupted(), test.notices)
-				c.Release()
-			}
+			check(t, read("/out/old", false))
 		},
 		"AreNotEarned": func(t *testing.T) {
 			b := napping(t)
@@ -228,7 +217,7 @@ func TestADaemonThatStoodStillMarksWhatRanMeanwhile(t *testing.T) {
 	time.Sleep(longFault)
 	y.stalls.Beat()
 	go func() {
-		for ; t.Context().Err() == nil; time.Sleep(stall.BeatInterval) {
+		for ; t.Context().Err() == nil; time.Sleep(stall.Interval) {
 			y.stalls.Beat()
 		}
 	}()

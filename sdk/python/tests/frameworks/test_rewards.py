@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -244,7 +245,6 @@ def test_harbors_own_timeout_after_a_call_that_has_waited_is_not_scored(cluster,
     assert (got := reward(*trial, meanwhile=stall)) != 0, f"held up for 3 of its 7 s, the reward is {got}"
 
 
-@pytest.mark.bug("ZK-3", "with a lease, the reward is None")
 def test_a_sandbox_earns_no_excuse_by_delaying_a_download(tmp_path):
     task = write_task(tmp_path / "task", config="[agent]\ntimeout_sec = 12\n", check="[ -e /solved ]")
     assert reward(task, NATIVE, "-a", "slow_agents:Downloader") == 0
@@ -406,7 +406,6 @@ def test_inspect_scores_no_hold_of_over_a_minute_through_e2b(tmp_path):
     assert (got := score(70)) != "I", f"after a hold of 70 s, the score is {got}"
 
 
-@pytest.mark.bug("GK-2", "with our provider, the reward is 0")
 def test_a_separate_verifier_sees_which_artifact_is_newer(tmp_path):
     """The answer is an edit of a source file. The verifier builds it, as make does, if the program is older."""
     build = "echo wrong >main.c && touch $(seq -f object%g 20) && cp main.c program"
@@ -419,3 +418,25 @@ def test_a_separate_verifier_sees_which_artifact_is_newer(tmp_path):
     )
     assert reward(task, "e2b", "-a", "oracle") == 1
     assert (got := reward(task, NATIVE, "-a", "oracle")) == 1, f"with our provider, the reward is {got}"
+
+
+@pytest.mark.parametrize(
+    ("artifact", "edit", "is_stale"),
+    [
+        ("/app/main.c", "echo right >/app/main.c", "[ main.c -nt program ]"),
+        ("/app", "mkdir /app/d; sleep 0.1; echo right >/app/main.c", "[ main.c -nt d ]"),
+    ],
+    ids=["than the verifier's own program", "than a directory"],
+)
+def test_a_separate_verifier_sees_that_an_edit_is_newer(tmp_path, artifact, edit, is_stale):
+    """The verifier's image is built only after the edit."""
+    task = write_task(
+        tmp_path / "task",
+        config=f'artifacts = ["{artifact}"]\n[verifier]\nenvironment_mode = "separate"\n',
+        dockerfile="FROM base\nRUN mkdir /app && echo wrong >/app/main.c\n",
+        solution=edit,
+        check=f"cd /app; if {is_stale}; then cp main.c program; fi; grep right program",
+    )
+    build = f"mkdir /app && echo wrong {uuid.uuid4()} | tee /app/main.c >/app/program"
+    (task / "tests/Dockerfile").write_text(f"FROM base\nRUN {build}\nCOPY --chmod=755 test.sh /tests/\n")
+    assert reward(task, NATIVE, "-a", "oracle") == 1
