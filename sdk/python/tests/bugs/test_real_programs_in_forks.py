@@ -179,6 +179,11 @@ def test_find_and_tar_know_files_by_the_numbers_that_they_noted(yard):
     same_after_a_fork(yard, shell(f"{before}; {WAIT}; {after}"), "/d/e/f\nd/\nd/e/")
 
 
+@pytest.mark.bug("KN-30", "it printed: unknown")
+def test_find_knows_the_type_of_the_disk(yard):
+    expect("it printed", verdict(yard.create("base").exec, "find /etc/passwd -printf %F"), "overlay")
+
+
 def test_programs_that_are_captured_as_they_start_agree_on_numbers(yard):
     box = yard.create("base")
     source = r'main() { struct stat s; stat("/etc", &s); printf("%lx %lx\n", s.st_dev, s.st_ino); }'
