@@ -48,7 +48,8 @@ A whole System V segment is attached in its place, which also ends GC-1. A later
 The new fields are `Terminal.quoting`, `Pending.urgent_end`, `TCPSocket.bound`, `Packet.hop_limit` and `traffic_class`, and `State.terminals_mode` and `removed_links`. A build that drops them does as it did before, but that it leaves an urgent byte in the stream where it lost all from there on.
 
 ## Tests
-The marked tests of those ids had failed, and pass. `fds/testdata/queued.py` has the other forms, and each refusal with its unharmed parent.
+The marked tests of those ids had failed, and pass. `fds/testdata/queued.py` has the other forms, and each refusal with its unharmed parent. All of those failed without the fixes.
+The author also compared 770 random terminals with twins that were left alone, through a snapshot, two forks and a park. That found two slips in the first form, both at the byte where the queue is full: `PARMRK` that was set afterwards, and a `VEOL` that came first in what waited. Both are fixed.
 Expected to fail: `test_a_line_that_is_too_long_for_a_canonical_read_is_whole_for_a_raw_one` in [test_terminal_input.py](../sdk/python/tests/bugs/test_terminal_input.py).
 
 **Cost.** By count, not timed: three ioctls for each canonical terminal, six lookups in `/dev`, a read of `coredump_filter` for each process, and one of `wchan` for each thread that waits in a `read` or `write`.

@@ -46,6 +46,9 @@ func (t *Terminal) capacity() int {
 	return lineBuffer
 }
 
+// fills reports whether so many bytes leave no room. They may have come before PARMRK did.
+func (t *Terminal) fills(size int) bool { return t.capacity() <= size && size <= lineBuffer }
+
 // ownEnd returns the VEOL or VEOL2 that stays at the end of its line, unless quiet needs that key.
 func (t *Terminal) ownEnd(meaning int) byte {
 	if key := t.key(meaning); key != endOfFile && key != literalNext {
@@ -173,15 +176,15 @@ func (t *Terminal) drainLines(slave int) error {
 	}
 	var pieces [][]byte
 	room := t.capacity()
-	if edited == room && keys[unix.VEOF] == 0 {
+	if t.fills(edited) && keys[unix.VEOF] == 0 {
 		// Turning canonical makes one line of a full queue, as when a shell runs a command. Its last byte keeps the
 		// kernel from cutting what follows, which that shell will read raw.
-		first := make([]byte, room-1)
+		first := make([]byte, edited-1)
 		n, _ := unix.Read(slave, first) // it is there
 		if n == len(first) {
 			err := t.quiet(slave, 0, false)
 			all := slices.Concat(first, slices.Concat(drain(slave)...))
-			end := min(room, len(all))
+			end := min(edited, len(all))
 			t.Lines, t.Input = [][]byte{all[:end]}, bytes.TrimPrefix(all[end:], []byte{0}) // the mark of a VEOF that ended it
 			return err
 		} else if n >= 0 {
@@ -189,7 +192,8 @@ func (t *Terminal) drainLines(slave int) error {
 		}
 	}
 	for _, piece := range append(pieces, drain(slave)...) {
-		if edited -= len(piece); edited < 0 || t.Input != nil {
+		// The key that is dropped leaves an empty piece if it came first, but the queue had no room for an end of file.
+		if edited -= len(piece); edited < 0 || t.Input != nil || len(piece) == 0 && room <= 0 && keys[unix.VEOF] != 0 {
 			if key := keys[unix.VEOF]; key != 0 && !endsIn(piece, '\n', keys[unix.VEOL], keys[unix.VEOL2]) {
 				piece = append(piece, key)
 			}
@@ -288,13 +292,16 @@ func (t *Terminal) fillQueues(master, slave int) error {
 		return ioctl(slave, unix.TCSETS2, t.Termios)
 	}
 	// A line that fills the queue is typed raw, and ended by the change of mode.
-	edits := t.canonical() && (len(t.Lines) == 0 || len(t.Lines[0]) != t.capacity())
+	edits := t.canonical() && (len(t.Lines) == 0 || !t.fills(len(t.Lines[0])))
 	typed := len(t.Input) + len(slices.Concat(t.Lines...))
 	err := errors.Join(t.quiet(slave, 0, false), stockSpares(slave, master, len(t.Output)), stockSpares(master, slave, typed),
 		fillOutput(master, slave, t.Output), t.stop(slave), t.quiet(slave, unix.IXON, edits))
 
 	var overflow []byte
 	room := t.capacity()
+	if t.canonical() && !edits {
+		room = len(t.Lines[0])
+	}
 	for i, piece := range append(slices.Clone(t.Lines), t.Input) {
 		isLine := i < len(t.Lines) && t.canonical() && (edits || i > 0)
 		if isLine && t.needsEnd(piece) {

@@ -37,7 +37,10 @@ def keeps_keys_that_wait_behind_a_full_terminal():
         terminal(full + keys + typed * 500, len(full), VEOF=b"\x01", VEOL=b";"): [line] * 500
         for typed, line in ((b"12345678\x01", b"12345678"), (b"12345678;", b"12345678;"))
     }
+    first = terminal(full + b"abcd\n;x\n", len(full) + 5, VEOL=b";")
     yield
+    for line in [*full.splitlines(True), b"abcd\n", b";", b"x\n"]:
+        same(bool(select.select([first], [], [], 5)[0]) and os.read(first, 99), line)
     for slave, rest in cases.items():
         for line in full.splitlines(True) + edited + rest:
             same(bool(select.select([slave], [], [], 5)[0]) and os.read(slave, 99), line)
