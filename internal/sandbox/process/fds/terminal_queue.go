@@ -66,13 +66,13 @@ func endsIn(piece []byte, keys ...byte) bool {
 	return len(piece) > 0 && piece[len(piece)-1] != 0 && slices.Contains(keys, piece[len(piece)-1])
 }
 
-// lineEnds returns the keys that end a line when they are typed, newline aside.
+// lineEnds returns the keys that end a line when they are typed, newline aside, and VEOF last.
 func (t *Terminal) lineEnds() (keys []byte) {
 	var enter byte
 	if t.has(inputFlags, unix.ICRNL) && !t.has(inputFlags, unix.IGNCR) {
 		enter = '\r'
 	}
-	for _, key := range []byte{enter, t.key(unix.VEOF), t.key(unix.VEOL), t.key(unix.VEOL2)} {
+	for _, key := range []byte{enter, t.key(unix.VEOL), t.key(unix.VEOL2), t.key(unix.VEOF)} {
 		if key != 0 && key != '\n' && !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
@@ -192,9 +192,9 @@ func (t *Terminal) drainLines(slave int) error {
 		}
 	}
 	for _, piece := range append(pieces, drain(slave)...) {
-		// The key that is dropped leaves an empty piece if it came first, but the queue had no room for an end of file.
-		if edited -= len(piece); edited < 0 || t.Input != nil || len(piece) == 0 && room <= 0 && keys[unix.VEOF] != 0 {
-			if key := keys[unix.VEOF]; key != 0 && !endsIn(piece, '\n', keys[unix.VEOL], keys[unix.VEOL2]) {
+		if edited -= len(piece); edited < 0 || t.Input != nil {
+			wasQueued := t.Input == nil && len(piece) == room // so its last key was a literal one
+			if key := keys[unix.VEOF]; key != 0 && (wasQueued || !endsIn(piece, '\n', keys[unix.VEOL], keys[unix.VEOL2])) {
 				piece = append(piece, key)
 			}
 			if t.Input != nil || len(piece) > room {
@@ -312,6 +312,9 @@ func (t *Terminal) fillQueues(master, slave int) error {
 			piece = append(slices.Clone(piece), end)
 		}
 		for j, key := range piece {
+			if room == 0 && edits && t.has(inputFlags, unix.PARMRK) && key == 0xff && (j-len(bytes.TrimRight(piece[:j], "\xff")))%2 == 1 {
+				room++ // PARMRK doubles that byte, and this is its second half
+			}
 			switch room--; {
 			case room < 0 || err != nil:
 				overflow = append(overflow, key)
