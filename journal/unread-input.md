@@ -23,7 +23,8 @@ Such a queue has no marks, so it is read by the second option above, and is made
 
 **GT-5 is what is left of that.** A line of over 4,095 bytes that was typed in canonical mode, behind one that is unread, is cut as a canonical read would cut it. Only a program that turns raw before it reads can tell.
 Nothing shows whether input waits, so a refusal would meet every unread line, and the other two options each damage ordinary input.
-And a NUL that waits just behind one line of 4,095 bytes is dropped, as it cannot be told from the mark of a ^D that ended that line.
+And a NUL that waits just behind one line of 4,095 bytes is dropped, as it cannot be told from the mark of a ^D that ended that line. Nor does a read show whether a line's end was quoted and followed by ^D, which takes a byte more:
+in a full queue, each such line has one key of those that waited taken literally.
 
 ## Sockets
 | What | Now |
@@ -51,7 +52,7 @@ The new fields are `Terminal.quoting`, `Pending.urgent_end`, `TCPSocket.bound`, 
 ## Tests
 The marked tests of those ids had failed, and pass. `fds/testdata/queued.py` has the other forms, and each refusal with its unharmed parent. All of those failed without the fixes.
 The author also compared 1,320 random terminals with twins that were left alone, through a snapshot, two forks and a park. That found slips in the first form, all at the byte where the queue is full, under `PARMRK` or with a `VEOL`.
-Those are fixed, but for the NUL that GT-5 has.
+Three of the terminals still differ, in the two last ways that GT-5 has; for two of them that is inferred from their bytes.
 Expected to fail: `test_a_line_that_is_too_long_for_a_canonical_read_is_whole_for_a_raw_one` in [test_terminal_input.py](../sdk/python/tests/bugs/test_terminal_input.py).
 
 **Cost.** By count, not timed: three ioctls for each canonical terminal, six lookups in `/dev`, a read of `coredump_filter` for each process, and one of `wchan` for each thread that waits in a `read` or `write`.

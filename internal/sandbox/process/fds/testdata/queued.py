@@ -18,9 +18,10 @@ from terminals import read
 IP_PKTINFO, IP_RECVERR, IP_RECVTTL, SO_LOCK_FILTER, UDP_SEGMENT, UDP_GRO = 8, 11, 12, 44, 103, 104
 
 
-def terminal(typed, edited, **keys):
+def terminal(typed, edited, flags=0, **keys):
     master, slave = os.openpty()
     modes = termios.tcgetattr(slave)
+    modes[0] |= flags
     modes[3] &= ~termios.ECHO
     for name, key in keys.items():
         modes[6][getattr(termios, name)] = key
@@ -34,15 +35,15 @@ def keeps_keys_that_wait_behind_a_full_terminal():
     full = b"123456789\n" * 409
     keys, edited = b"abcde\ra\x16\x7fb\x7f\rc\x16\nd;e\x16\x04f\x01\x01", [b"abcde\n", b"a\x7f\n", b"c\nd;", b"e\x04f", b""]
     cases = {
-        terminal(full + keys + typed * 500, len(full), VEOF=b"\x01", VEOL=b";"): [line] * 500
+        terminal(full + keys + typed * 500, len(full), VEOF=b"\x01", VEOL=b";"): edited + [line] * 500
         for typed, line in ((b"12345678\x01", b"12345678"), (b"12345678;", b"12345678;"))
     }
-    first = terminal(full + b"abcd\n;x\n", len(full) + 5, VEOL=b";")
+    cases[terminal(full + b"abcd\n;x\n", len(full), VEOL=b";")] = [b"abcd\n", b";", b"x\n"]
+    cases[terminal(full + b"abcd\x16;\x04", len(full), VEOL=b";")] = [b"abcd;"]
+    cases[terminal(full + b"ab\xffx\n", len(full), termios.PARMRK)] = [b"ab\xff\xffx\n"]
     yield
-    for line in [*full.splitlines(True), b"abcd\n", b";", b"x\n"]:
-        same(bool(select.select([first], [], [], 5)[0]) and os.read(first, 99), line)
     for slave, rest in cases.items():
-        for line in full.splitlines(True) + edited + rest:
+        for line in full.splitlines(True) + rest:
             same(bool(select.select([slave], [], [], 5)[0]) and os.read(slave, 99), line)
 
 
