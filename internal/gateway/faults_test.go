@@ -38,12 +38,9 @@ func (c *clerk) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcom
 	})
 }
 
-// Update answers as the successor of a crashed daemon does, unless updatesWell is set. It writes nothing.
-func (c *clerk) Update(_ context.Context, req *api.UpdateRequest) (*api.GuestResponse, error) {
-	c.lastUpdate.Store(req)
-	if c.updates.Add(1); c.updatesWell.Load() {
-		return &api.GuestResponse{}, nil
-	}
+// Update answers as the successor of a crashed daemon does.
+func (c *clerk) Update(context.Context, *api.UpdateRequest) (*api.GuestResponse, error) {
+	c.updates.Add(1)
 	return nil, api.Errorf(api.Moved, "not here")
 }
 
@@ -109,7 +106,7 @@ func TestAGatewayThatReachesNoHostSendsItsCallsAway(t *testing.T) {
 	for _, host := range y.hosts {
 		host.deaf.Store(true)
 	}
-	if _, err := y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target()}); api.KindOf(err) != api.Unavailable {
+	if _, err := y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Network: &api.Network{}}); api.KindOf(err) != api.Unavailable {
 		t.Errorf("got %v", err)
 	}
 	y.hosts["a"].deaf.Store(false)
@@ -169,7 +166,7 @@ func TestUpdateRestsBetweenTries(t *testing.T) {
 	y := newYard(t)
 	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(t.Context(), 1, client.Options{Host: "a"}))[0]
 	began := time.Now()
-	go y.Yard.Update(t.Context(), &api.UpdateRequest{Target: box.Target()})
+	go y.Yard.Update(t.Context(), &api.UpdateRequest{Target: box.Target(), Network: &api.Network{}})
 	await(func() bool { return y.hosts["a"].updates.Load() >= 10 })
 	if took := time.Since(began); took < 500*time.Millisecond { // a slow machine only makes it longer
 		t.Errorf("ten tries took %v", took)

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,16 +40,19 @@ type pause struct {
 	hold bool
 	// alone says that no other pause is competing for the last of the host's room.
 	alone bool
+	// lives has the times to live whose end it is for, if any.
+	lives map[string]*api.Life
 }
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces})}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
 // at a time, smallest first, as each that leaves makes room for the next. Those that met damage get that second try too.
 func (h *Host) pauseAll(ctx context.Context, ids []string, how pause) []*api.Outcome {
+	defer h.attend(ids)()
 	outcomes := h.pauseGroups(ctx, ids, how)
 	var refused []int
 	sizes := map[int]uint64{}
@@ -205,6 +207,9 @@ func (h *Host) commitStoredLocked(saves []*stopped, up *upload, how pause) (left
 
 func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 	s.err = h.updateLocked(s.box, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		if err := how.checkDue(next); err != nil {
+			return ledger.Commit{}, err
+		}
 		if s.capture != nil { // else it never started, so its saved state is all that it has
 			setSaved(next, "", s.root, s.capture.Needs)
 			next.OpenFileBytes = s.capture.OpenFileBytes
@@ -267,8 +272,16 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, wri
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
 	}
+	if how.lives != nil { // gateways renew without the host
+		if err := h.rereadLocked(b); err != nil {
+			return err
+		}
+	}
 	in := b.live.Load()
 	if err := h.ownLocked(b); err != nil || in == nil {
+		return err
+	}
+	if err := how.checkDue(b.record); err != nil {
 		return err
 	}
 	weight := int64(min(max(in.CaptureBytes()+in.WakeBytes(), leastWriting), writingBytes/2))
@@ -304,14 +317,12 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 		return nil, err
 	}
 	defer done()
-	watching, cancel := context.WithCancel(ctx)
-	defer cancel()
-	sawOutage := h.watchForOutage(watching)
+	began := time.Now().Add(-2 * stall.Interval) // a Status is that old at most
 	c, err := capture(ctx)
 	switch refused := api.KindOf(err) == api.Refused; {
 	case err == nil || ctx.Err() != nil || refused && (!how.alone || h.governor.DiskIsShort(in.CaptureBytes())):
 		return c, err
-	case !refused && (sawOutage.Load() || h.inOutage(ctx)):
+	case !refused && h.troubledSince(began):
 		return nil, api.Errorf(api.Unavailable, "it was not captured while etcd or the store was away: %v", err)
 	}
 	theirs, _ := h.files.Stats(ctx) // if lazyfs is gone, so is the host
@@ -320,20 +331,9 @@ func (h *Host) stop(ctx context.Context, in *instance, how pause, capture func(c
 	return nil, err
 }
 
-// watchForOutage notes whether there is an outage at any time until ctx ends. A capture
-// that an outage has left too little time may fail only after that is over.
-func (h *Host) watchForOutage(ctx context.Context) *atomic.Bool {
-	var seen atomic.Bool
-	go func() {
-		for !seen.Load() && sleep(ctx, stall.Tolerated) {
-			seen.Store(h.inOutage(ctx))
-		}
-	}()
-	return &seen
-}
-
-// inOutage reports whether the fence or the store may be to blame for a capture that has just failed.
-func (h *Host) inOutage(ctx context.Context) bool {
-	theirs, _ := h.files.StoreWaits(ctx) // if lazyfs is gone, so is the host
-	return !h.given.Fence.Open() || theirs.Join(h.chunks.StoreWaits()).Silent > stall.Tolerated
+// troubledSince reports whether the fence or the store may be to blame for a capture that began then, and has failed.
+// One that an outage has left too little time may fail only after that is over.
+func (h *Host) troubledSince(began time.Time) bool {
+	status := h.runtime.Health().Status()
+	return !h.given.Fence.Open() || status.LastOutage.After(began) || status.LastSilentRead.After(began)
 }

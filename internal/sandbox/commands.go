@@ -50,8 +50,9 @@ type commands struct {
 	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
 	forks      forkCounts
-	// markedFiles goes by inode, and is not saved.
-	markedFiles map[uint64]markedFile
+	debt       debt
+	// told has when each file call was last told of marks, and is not saved.
+	told map[uint64]int64
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.
@@ -85,11 +86,12 @@ type command struct {
 	pending *spool.Buffer
 	fed     uint64
 	feeding bool
-	midLine bool // its input so far ends in no control character; a save forgets this
 	readers map[*reader]bool
 	// awaited is until when output is kept for a caller that is not there.
 	awaited  time.Time
 	oomKills uint64 // the jail's count when the command began in it
+	// refusedForks is the jail's count of those, as last read before then.
+	refusedForks uint64
 	// timer is for its deadline, and then for its ending.
 	timer   *time.Timer
 	account *stall.Account // nil once it has ended
@@ -132,6 +134,7 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 
 func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
+	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {

@@ -37,10 +37,14 @@ type State struct {
 	Disk        *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
 	Agenda      *Agenda       `protobuf:"bytes,8,opt,name=agenda,proto3" json:"agenda,omitempty"`
 	// What a pause could not keep as it was, for whoever resumes it.
-	Warnings      []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Room          *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Room     *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
+	// Its processes descend from a save of 20b9ba7, and know inherited files by numbers with the top bit set.
+	TopBitInodes bool `protobuf:"varint,40,opt,name=top_bit_inodes,json=topBitInodes,proto3" json:"top_bit_inodes,omitempty"`
+	// When it or an ancestor was started from an image. What has changed since is not the image's own. A build may drop this.
+	LeftImageUnixNs int64 `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -143,6 +147,20 @@ func (x *State) GetRoom() *DiskRoom {
 	return nil
 }
 
+func (x *State) GetTopBitInodes() bool {
+	if x != nil {
+		return x.TopBitInodes
+	}
+	return false
+}
+
+func (x *State) GetLeftImageUnixNs() int64 {
+	if x != nil {
+		return x.LeftImageUnixNs
+	}
+	return 0
+}
+
 // Agenda is what the captured processes were about to do.
 type Agenda struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -221,10 +239,8 @@ type Mark struct {
 	// Zero stands for any.
 	Session uint32 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	// When the fault began, on the sandbox's monotonic clock.
-	SinceNs int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
-	Reason  string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// When the first fault began that it stands for, on the wall clock, which files' times are on.
-	FirstUnixNs   int64 `protobuf:"varint,4,opt,name=first_unix_ns,json=firstUnixNs,proto3" json:"first_unix_ns,omitempty"`
+	SinceNs       int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,13 +294,6 @@ func (x *Mark) GetReason() string {
 		return x.Reason
 	}
 	return ""
-}
-
-func (x *Mark) GetFirstUnixNs() int64 {
-	if x != nil {
-		return x.FirstUnixNs
-	}
-	return 0
 }
 
 // DiskRoom is a process.Image's Room.
@@ -424,6 +433,8 @@ type CommandTable struct {
 	OldKeys  uint64  `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
 	AgedAtNs int64   `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
 	Marks    []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	// How long its jobs have stood still unknown to their caller, and have yet to make up.
+	OwedNs int64 `protobuf:"varint,50,opt,name=owed_ns,json=owedNs,proto3" json:"owed_ns,omitempty"`
 	// The wall clock at the capture, if a command was running. It tells how long a pause was.
 	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
 	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
@@ -510,6 +521,13 @@ func (x *CommandTable) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *CommandTable) GetOwedNs() int64 {
+	if x != nil {
+		return x.OwedNs
+	}
+	return 0
 }
 
 func (x *CommandTable) GetSavedAtUnixNs() int64 {
@@ -876,9 +894,11 @@ func (x *OutputState) GetUnwanted() uint64 {
 type InputState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero once it is closed. For a terminal it is the same as stdout's.
-	Stream        uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Pending       []byte `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Closing       bool   `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	Stream  uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Pending []byte `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Closing bool   `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	// A terminal holds part of a line, as far as its input shows. A build may drop this.
+	MidLine       bool `protobuf:"varint,60,opt,name=mid_line,json=midLine,proto3" json:"mid_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,11 +954,18 @@ func (x *InputState) GetClosing() bool {
 	return false
 }
 
+func (x *InputState) GetMidLine() bool {
+	if x != nil {
+		return x.MidLine
+	}
+	return false
+}
+
 var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x85\x03\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd8\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -950,7 +977,9 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x04disk\x18\a \x01(\v2\x1c.forkyard.sandbox.DiskGrowthR\x04disk\x120\n" +
 	"\x06agenda\x18\b \x01(\v2\x18.forkyard.sandbox.AgendaR\x06agenda\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
-	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\"\xf6\x01\n" +
+	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12$\n" +
+	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\x12+\n" +
+	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\"\xf6\x01\n" +
 	"\x06Agenda\x12\x15\n" +
 	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +
@@ -958,12 +987,11 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\rbusy_sessions\x18, \x03(\rR\fbusySessions\x1a@\n" +
 	"\x12WallDeadlinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"Y\n" +
 	"\x04Mark\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x19\n" +
 	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\"\n" +
-	"\rfirst_unix_ns\x18\x04 \x01(\x03R\vfirstUnixNs\"N\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reasonJ\x04\b\x04\x10\x05\"N\n" +
 	"\bDiskRoom\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x03R\x03own\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\x03R\tinherited\x12\x12\n" +
@@ -973,7 +1001,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xd8\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xf1\x02\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -983,7 +1011,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
 	"\n" +
 	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12,\n" +
-	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12'\n" +
+	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12\x17\n" +
+	"\aowed_ns\x182 \x01(\x03R\x06owedNs\x12'\n" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
@@ -1023,12 +1052,13 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1a\n" +
-	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"X\n" +
+	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"s\n" +
 	"\n" +
 	"InputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x18\n" +
 	"\apending\x18\x02 \x01(\fR\apending\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosingB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
+	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x19\n" +
+	"\bmid_line\x18< \x01(\bR\amidLineB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
 
 var (
 	file_internal_sandbox_state_proto_rawDescOnce sync.Once

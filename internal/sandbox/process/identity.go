@@ -40,6 +40,9 @@ func (s *Sandbox) SetDisk(disk Disk) {
 }
 
 func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
+	if known := s.mounted.Load(); known != nil {
+		return *known, nil
+	}
 	var root unix.Stat_t
 	if err := unix.Stat(tracee.Path(s.init, "root"), &root); err != nil {
 		return stubs.Disk{}, fmt.Errorf("the sandbox's root: %w", err)
@@ -47,6 +50,7 @@ func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
 	disk := stubs.Disk{Device: root.Dev, HighestInode: math.MaxUint32}
 	if s.disk != nil {
 		disk.HighestInode = uint32(s.disk.Tree.MaxIno())
+		s.mounted.Store(&disk)
 	}
 	return disk, nil
 }
@@ -70,8 +74,14 @@ func (c *capture) installStubs() error {
 			code = onlyFileAt(code, entry)
 		}
 		patient := &patient{frozenProcess: p, budget: searcher.budget}
+		patient.undoDetour(&c.sandbox.detours)
+		if p.threads[0].Regs.Fs_base == 0 { // it has yet to begin, and the call with which it does must come from its own code
+			for i, c := range code {
+				code[i].Findings = &stubs.Findings{Sites: c.Sites, Obstacle: c.Obstacle}
+			}
+		}
 		var obstacle *stubs.Obstacle
-		p.stubs, obstacle, err = stubs.Redirect(patient, code, disk)
+		p.stubs, obstacle, err = stubs.Redirect(patient, code, disk, c.sandbox.edition())
 		if err = cmp.Or(err, patient.moveClockReaders()); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
 		}
@@ -137,7 +147,7 @@ func (p *patient) WriteMemory(address uint64, data []byte) error {
 	return tracee.WriteMemory(p.pid, address, data)
 }
 
-func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
+func (p *patient) MapPage(size, near, syscallAt uint64) (uint64, error) {
 	if p.budget.Instructions < 0 {
 		return 0, stubs.ErrNoRoom
 	}
@@ -149,7 +159,7 @@ func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 		}
 	}
 	p.budget.Instructions -= pageCost + int64(len(p.taken))
-	address, found := roomNear(p.taken, near)
+	address, found := roomNear(p.taken, size, near)
 	if !found || leader.Regs.Cs != longMode {
 		return 0, stubs.ErrNoRoom
 	}
@@ -158,27 +168,26 @@ func (p *patient) MapPage(near, syscallAt uint64) (uint64, error) {
 		return 0, err
 	}
 	abortSequence(leader.Thread, rseq)
-	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
-	_, err = leader.Syscall(syscallAt, unix.SYS_MMAP, address, stubs.PageSize, unix.PROT_READ|unix.PROT_EXEC, flags, ^uint64(0), 0)
+	_, err = leader.Syscall(syscallAt, unix.SYS_MMAP, address, size, unix.PROT_READ|unix.PROT_EXEC, stubs.MapFlags, ^uint64(0), 0)
 	if errors.As(err, new(*tracee.CallError)) {
 		return 0, stubs.ErrNoRoom
 	} else if err != nil {
 		return 0, err
 	}
 	i, _ := slices.BinarySearchFunc(p.taken, address, func(m tracee.Mapping, address uint64) int { return cmp.Compare(m.Start, address) })
-	p.taken = slices.Insert(p.taken, i, tracee.Mapping{Range: span{Start: address, End: address + stubs.PageSize}})
+	p.taken = slices.Insert(p.taken, i, tracee.Mapping{Range: span{Start: address, End: address + size}})
 	return address, nil
 }
 
-// roomNear returns a free page within reach of an address, with another on either side so that no neighbour joins it.
+// roomNear returns free memory within reach of an address, with a free page on either side so that no neighbour joins it.
 // It prefers the top of a gap, since the heap grows up from the bottom of one. Only the stack grows down.
-func roomNear(taken []tracee.Mapping, near uint64) (uint64, bool) {
-	const needed = stubs.PageSize + 2*pageSize
+func roomNear(taken []tracee.Mapping, size, near uint64) (uint64, bool) {
+	needed := size + 2*pageSize
 	var tops, bottoms []uint64
 	below := tracee.Mapping{Range: span{End: shieldAddr + pageSize}}
 	for _, m := range taken {
 		if m.Start >= below.End+needed && m.Path != "[stack]" {
-			tops = append(tops, m.Start-pageSize-stubs.PageSize)
+			tops = append(tops, m.Start-pageSize-size)
 		}
 		if m.Start >= below.End+needed && below.Path != "[heap]" {
 			bottoms = append(bottoms, below.End+pageSize)

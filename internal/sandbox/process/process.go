@@ -16,8 +16,11 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +28,7 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sys/unix"
@@ -113,12 +117,19 @@ type Sandbox struct {
 	filling   sync.Map   // the threads whose files are being filled, or just were
 	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
 	disk      *Disk
+	mounted   atomic.Pointer[stubs.Disk] // see mountedDisk
 	searched  searchedFiles
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
 	planning, preparing, stubbing turn
 	// offering is for PTRACE_TRACEME, and describing for answers about the machine, each of which may block a thread of ours.
 	offering, describing turn
+	// starting is for programs that get their stubs, which may block one too.
+	starting turn
+	detours  detours
+	// life ends with Close.
+	life    context.Context
+	endLife func()
 	// seizing keeps a thread from making a PTRACE_TRACEME between our attaching to it and our interrupting it.
 	seizing sync.Mutex
 	// coverings are by the host's pids, and are not changed after Restore.
@@ -151,12 +162,14 @@ type fileID struct{ dev, inode uint64 }
 // sandboxes finds the Sandbox of a pid namespace, for notices and copy-ups.
 var sandboxes sync.Map
 
+// namespaceOf reads the link, since following it makes an inode each time.
 func namespaceOf(pid int) (uint64, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(tracee.Path(pid, "ns/pid"), &stat); err != nil {
+	var link [32]byte
+	n, err := unix.Readlink(tracee.Path(pid, "ns/pid"), link[:])
+	if err != nil {
 		return 0, fmt.Errorf("pid namespace of %d: %w", pid, err)
 	}
-	return stat.Ino, nil
+	return strconv.ParseUint(strings.Trim(string(link[:n]), "pid:[]"), 10, 64)
 }
 
 // Open returns the Sandbox under an init. Open each init once, and Close it when it has died.
@@ -169,7 +182,8 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 	s := &Sandbox{init: initPID, level: level.Top, namespace: namespace, memory: memory, empties: map[uint64]bool{},
 		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
-		offering: make(turn, 1), describing: make(turn, 4)}
+		offering: make(turn, 1), describing: make(turn, 4), starting: make(turn, 4)}
+	s.life, s.endLife = context.WithCancel(context.Background())
 	s.gate.changed.L = &s.gate.mu
 	memory.StopWith(s.standStill)
 	sandboxes.Store(namespace, s)
@@ -182,6 +196,7 @@ func (s *Sandbox) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+	s.endLife()
 	if s.endWatch != nil {
 		s.endWatch()
 	}

@@ -22,7 +22,7 @@ func TestTheStubsOfLevelOneKeepTheirBytes(t *testing.T) {
 			{Code: []byte{0xb8, 6, 1, 0, 0, 0x0f, 0x05}, Call: 5, Replaced: 5, Calls: calls},
 			{Code: []byte{0x0f, 0x05, 0x48, 0x3d, 0, 0xf0, 0xff, 0xff, 0x77, 0x10}, Replaced: 8, Calls: calls},
 		} {
-			s, err := assemble(site, original, page+496)
+			s, err := assemble(site, original, &Page{Address: page}, page+496)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -49,5 +49,15 @@ func TestTheStubsOfLevelOneKeepTheirBytes(t *testing.T) {
 		if got := fmt.Sprintf("%.8x", sha256.Sum256(c.bytes)); got != c.hash {
 			t.Errorf("%s has the hash %s, not %s", c.name, got, c.hash)
 		}
+	}
+}
+
+// The same holds for level 2: a capture moves threads within the routines, and a restore writes the header before them.
+func TestTheStubsOfLevelTwoKeepTheirBytes(t *testing.T) {
+	used := Used{PID: 7, Descendants: []Descendant{{PID: 9, Child: 10, Times: [2]time.Duration{time.Millisecond, time.Minute}}}}
+	header := Header(&Page{BirthDevice: ConstantDevice, Edition: uint32(Second)}, Disk{Device: 0x20405, HighestInode: 120}, used)
+	text := fmt.Appendf(nil, "%x %x %x %x", header, routines, Second.size(), leavesNumber)
+	if got, want := fmt.Sprintf("%.8x", sha256.Sum256(text)), "530a2206be14f21c"; got != want {
+		t.Errorf("the header and the routines have the hash %s, not %s", got, want)
 	}
 }

@@ -57,6 +57,9 @@ _QUEUE = 600
 _OWN_ERRORS = (AlreadyExists, CommandTimeout, Invalid, LimitExceeded, NotFound, OutOfMemory)
 _STDIN_PIECE = 4 << 20
 _KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
+_JOB_BEGAN_NS = time.time_ns()
+#: Times that are a millisecond apart still differ, and a day takes under a tenth of a second.
+_PRESSED = 1_000_000
 
 #: Snapshots' ids, each with the time until which it may be used.
 _prepared: dict[str, tuple[str, float]] = {}
@@ -126,8 +129,12 @@ class Trial:
         self.yard = AsyncClient()
         self._labels = {name: value[:200] for name, value in labels.items()}
         self._delays = Delays()
+        #: What its commands have lost to sharing a healthy host, and since when.
+        self._sharing, self._timed_from = 0.0, time.monotonic()
         self._was_cancelled = False
         self._first_epoch = 0
+        #: When all its files had been made, in nanoseconds.
+        self._made_ns = 0
 
     async def start(
         self,
@@ -152,6 +159,7 @@ class Trial:
         if argv and not checks:
             await self._start_unchecked(argv)
         self._delays = self.yard._transport.delays = Delays()  # no time limit has run so far
+        self._sharing, self._timed_from = 0.0, time.monotonic()
 
     async def stop(self, *, keep: bool = False) -> None:
         """Destroys the sandbox, or pauses it for a later look."""
@@ -178,7 +186,7 @@ class Trial:
     async def _build(self, task: str, no_cache: bool) -> tuple[str, str]:
         """Returns the image's name, and what identifies its content."""
         c = self.container
-        text = c.dockerfile.read_bytes().decode() if c.dockerfile else f"FROM {c.image}"
+        text = _wire.path_text(c.dockerfile.read_bytes()) if c.dockerfile else f"FROM {c.image}"
         files = await asyncio.to_thread(_describe_files, c.context)
         name = f"task/{re.sub(r'[^A-Za-z0-9_.-]', '-', task)[:100]}:{_digest(text, files, c.args, c.target)}"
         image = await self.yard.build_image(
@@ -233,6 +241,7 @@ class Trial:
             argv = [*image.entrypoint, *(image.cmd if c.command is None else c.command)]
         else:
             argv = [*c.entrypoint, *(c.command or ())]
+        self._made_ns = int(info.saved.at.timestamp() * 1e9) if info.saved.at else 0
         own = Healthcheck(shlex.join(image.health_check), image.health_timeout_ms / 1e3, image.health_patience_ms / 1e3)
         checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
         return [] if _IDLING.fullmatch(" ".join(argv)) else argv, checks
@@ -292,6 +301,14 @@ class Trial:
                 self.fault = self.fault or error
             raise
 
+    def after_image(self, ns: int) -> int:
+        """Returns the time for an upload of a file that was modified then.
+
+        A verifier's image may be built after the agent's edits, which must not look older than what it was built with.
+        So this job's times from before then are pressed into the moment after it, in their order.
+        """
+        return self._made_ns + (ns - _JOB_BEGAN_NS) // _PRESSED if _JOB_BEGAN_NS <= ns < self._made_ns else ns
+
     def note_timeout(self) -> None:
         """Says that a time limit of the framework has passed. The next call checks whose fault that was."""
         self._was_cancelled = True
@@ -310,7 +327,9 @@ class Trial:
         was_paused = info.state != "live" or not info.saved.snapshot or info.epoch != self._first_epoch
         while abandoned and not was_paused:
             await self._count_abandoned(abandoned.pop())
-        if was_paused or self._delays.seconds > 1:
+        # Sharing counts only from a tenth of the time on. Else no long trial would ever time out.
+        sharing = self._sharing if self._sharing > (time.monotonic() - self._timed_from) / 10 else 0
+        if was_paused or self._delays.seconds + sharing > 1:
             raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
         self._was_cancelled = False
 
@@ -325,10 +344,16 @@ class Trial:
 
     def _count(self, report: _wire.Message) -> None:
         """Adds what an Exit or a Started says that its command has lost."""
-        self._count_result(_wire.result(report, b"", b""))
+        result = _wire.result(report, b"", b"")
+        if report.get("stalled", {}).get("interrupted"):
+            self._delays.seconds += result.stalled - result.stalled_by.get("own", 0)
+        else:
+            self._count_result(result)
 
     def _count_result(self, result: Result) -> None:
-        self._delays.seconds += result.stalled - result.stalled_by.get("own", 0)
+        sharing = sum(result.stalled_by.get(cause, 0) for cause in ("cpu", "store", "host"))
+        self._sharing += sharing
+        self._delays.seconds += result.stalled - sharing - result.stalled_by.get("own", 0)
 
     async def exec(
         self,

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _copy, _wire
 from ._transport import new_key, warn_if_untried
-from ._wire import Message, decode, duration, present
+from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, SandboxLost, Unavailable
 from .ports import AsyncForward
@@ -29,7 +29,7 @@ _WRITE_SIZE = 4 << 20
 # A host gives a save this long. Leaving sooner would cancel a large one at every try.
 _SAVE_SECONDS = 300
 #: A healthy cluster answers these at once. A sandbox can make the others slow, by a large tree or an unread pipe.
-_PROMPT_CALLS = ("Guest/MakeDir", "Guest/ReadFile", "Guest/Stat", "Guest/WriteFile")
+_PROMPT_CALLS = ("Guest/MakeDir", "Guest/ReadFile", "Guest/Stat", "Guest/WriteFile", "Guest/WriteArchive")
 
 
 _Self = TypeVar("_Self")
@@ -155,22 +155,23 @@ class AsyncSandbox(Uncopied):
     async def upload(self, source: str | os.PathLike[str], destination: str) -> None:
         """Copies a local file to that path, or what is in a local directory into that directory.
 
-        Modes and links are kept, and all belongs to the sandbox's default user.
+        Modes, times and links are kept, and all belongs to the sandbox's default user. A link that the sandbox has
+        made leads it nowhere: one on the way to the destination is `Invalid`, and any other is replaced.
         """
         await _copy.upload(self, Path(source), destination)
 
     async def download(self, source: str, destination: str | os.PathLike[str]) -> list[str]:
         """Copies a file to that local path, or what is in a directory into that local directory.
 
-        Returns the paths that it has left out: devices, pipes, sockets, links that may lead out of the directory,
-        names that are not UTF-8, and names that the local file system takes for one that it has just been given.
+        Times are kept. Returns the paths that it has left out: devices, pipes, sockets, links that may lead out of the
+        directory, and names that the local file system refuses, or takes for one that it has just been given.
         """
         return await _copy.download(self, source, Path(destination))
 
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
         """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted.
 
-        So it does, once, if a background job that a fault has harmed may have written them.
+        So it does, once for each path, if a fault has harmed a background job. So do `stat` and `listdir`.
         """
         data = bytearray()
         async for piece in self._read_pieces(path, offset, length):
@@ -183,8 +184,8 @@ class AsyncSandbox(Uncopied):
             raise Invalid("an offset or a length cannot be negative; None reads to the end")
         done, checksum, target, attempts = 0, 0, self._target(), self._transport.attempts()
         while length is None or done < length:
-            request = present(target=target, path=path, offset=offset + done, length=length and length - done)
-            request |= {"received": done, "checksum": checksum}
+            request = present(target=target, offset=offset + done, length=length and length - done)
+            request |= {"received": done, "checksum": checksum} | paths(path=path)
             try:
                 with self._noting_loss(target):
                     async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
@@ -205,31 +206,31 @@ class AsyncSandbox(Uncopied):
         if mode == 0:
             raise Invalid("a file cannot be written with mode 0; use chmod")
         data = data.encode() if isinstance(data, str) else data
+        fields = paths(path=path) | {"mode": mode, "user": user}
         for offset in range(0, len(data) or 1, _WRITE_SIZE):
             piece = _wire.encode(data[offset : offset + _WRITE_SIZE])
-            await self._call(
-                "Guest/WriteFile", path=path, data=piece, offset=offset, keep=offset > 0, mode=mode, user=user
-            )
+            await self._call("Guest/WriteFile", data=piece, offset=offset, keep=offset > 0, **fields)
 
     async def stat(self, path: str) -> FileInfo:
         """Describes a path, without following a link."""
-        return decode(FileInfo, (await self._call("Guest/Stat", path=path))["info"])
+        return _wire.file_info((await self._call("Guest/Stat", **paths(path=path)))["info"])
 
     async def listdir(self, path: str) -> list[FileInfo]:
-        """Describes what is in a directory."""
-        return [decode(FileInfo, entry) for entry in (await self._call("Guest/ListDir", path=path)).get("entries", ())]
+        """Describes what is in a directory. Names that are not UTF-8 are as in the `os` module, and can be read."""
+        listing = await self._call("Guest/ListDir", **paths(path=path))
+        return [_wire.file_info(entry) for entry in listing.get("entries", ())]
 
     async def mkdir(self, path: str) -> None:
         """Creates a directory, and its parents as needed."""
-        await self._call("Guest/MakeDir", path=path)
+        await self._call("Guest/MakeDir", **paths(path=path))
 
     async def remove(self, path: str) -> None:
         """Deletes a file, or a directory and all in it."""
-        await self._call("Guest/Remove", path=path)
+        await self._call("Guest/Remove", **paths(path=path))
 
     async def move(self, source: str, destination: str) -> None:
         """Renames a file or a directory."""
-        await self._call("Guest/Move", **{"from": source, "to": destination})
+        await self._call("Guest/Move", **paths(**{"from": source, "to": destination}))
 
     async def info(self) -> SandboxInfo:
         """Reads the sandbox's record and what it now uses. This does not resume it."""
@@ -245,9 +246,14 @@ class AsyncSandbox(Uncopied):
         warn_if_untried(self.id, answer)
         return AsyncSnapshot(self._client, answer["id"])
 
-    async def rollback(self, snapshot: AsyncSnapshot | str) -> None:
-        """Replaces the sandbox's state with a snapshot's. It keeps its id."""
-        self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot)))
+    # `force` is off by default: RollbackRequest.force in api/yard.proto says why.
+    async def rollback(self, snapshot: AsyncSnapshot | str, *, force: bool = False) -> None:
+        """Replaces the sandbox's state with a snapshot's. It keeps its id.
+
+        If the snapshot does not restore, that is raised and nothing changes. With `force` the state is given up
+        all the same, and `resume(or_files_only=True)` then gives the snapshot's files.
+        """
+        self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot), force=force))
 
     # `hold` is off by default: BatchRequest.hold in api/yard.proto says why.
     async def pause(self, *, hold: bool = False) -> None:
@@ -310,12 +316,13 @@ class AsyncSandbox(Uncopied):
 
     @contextmanager
     def _counting_delay(self, method: str) -> Iterator[None]:
-        began = time.monotonic()
+        delays = self._transport.delays
+        began = time.monotonic() - (delays.own if delays else 0)
         try:
             yield
         finally:
-            if self._transport.delays and method in _PROMPT_CALLS:
-                self._transport.delays.waited_since(began)
+            if delays and method in _PROMPT_CALLS:
+                delays.waited_since(began + delays.own)
 
     @contextmanager
     def _noting_loss(self, target: Message) -> Iterator[None]:
@@ -382,6 +389,8 @@ class AsyncSnapshot(Uncopied):
         still_between_calls: bool | None = None,
         host: str | None = None,
         queue: float | None = None,
+        # Off by default: ForkRequest.or_files_only in api/yard.proto says why.
+        or_files_only: bool = False,
     ) -> AsyncGroup:
         """Starts n sandboxes from exactly this state: all of them or none.
 
@@ -389,6 +398,7 @@ class AsyncSnapshot(Uncopied):
         again. /dev/urandom, and programs that start later, differ.
 
         They inherit whatever is not given; `AsyncClient.create` describes the arguments.
+        With `or_files_only`, they start with the files alone if the processes cannot be restored.
         """
         spec = present(
             limits=limits(cpus, memory_mb, disk_mb, processes, cpu_weight, open_files),
@@ -396,7 +406,8 @@ class AsyncSnapshot(Uncopied):
             network=egress(network),
             stillBetweenCalls=still_between_calls,
         )
-        return await self._client._fork({"snapshot": self.id, "count": n}, spec, labels, ttl, host, queue)
+        source = present(snapshot=self.id, orFilesOnly=or_files_only or None) | {"count": n}
+        return await self._client._fork(source, spec, labels, ttl, host, queue)
 
     async def info(self) -> SnapshotInfo:
         """Reads the snapshot's record."""

@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 import time
+from pathlib import Path
 from unittest import mock
 from urllib.parse import urlsplit
 
@@ -20,11 +21,6 @@ from .rig import ASK, BINARY, children, control, expect, keeper, outcome, sh, un
 pytestmark = [pytest.mark.known, pytest.mark.timeout(900)]
 
 
-#: A host that is slow to stop lets the job finish.
-STILL_SCORED = pytest.mark.bug("TC-9", r"after its host was shut down: .*No such file.* \[exit 1\]", sometimes=True)
-
-
-@STILL_SCORED
 def test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored(cluster):
     yard = cluster.start()
 
@@ -40,9 +36,7 @@ def test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored(cluster):
     expect("after its host was shut down", got, "built", "excused")
 
 
-@pytest.mark.parametrize(
-    "how", ["&", pytest.param("start", marks=STILL_SCORED), pytest.param("& and a pause", marks=STILL_SCORED)]
-)
+@pytest.mark.parametrize("how", ["&", "start", "& and a pause"])
 def test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored(cluster, how):
     job = "touch /began; python3 -c 'import time\nwhile time.process_time() < 3: pass'; echo built >/result"
     yard = cluster.start()
@@ -86,14 +80,12 @@ def test_a_signal_to_every_process_of_a_cluster_is_not_scored(cluster):
 
 
 @pytest.fixture(scope="module")
-def older(tmp_path_factory):
+def older():
     """A build with an earlier version of process state, from this repository's history."""
-    source = tmp_path_factory.mktemp("older")
-    sh('git -C "$1" archive 20b9ba7 | tar -xC "$2"; make -sC "$2" build', BINARY.parents[1], source)
-    return source / "bin" / "forkyard"
+    script = Path(__file__).parents[4] / "scripts" / "released.sh"
+    return Path(subprocess.check_output([script, "20b9ba74"], text=True).strip()) / "bin" / "forkyard"
 
 
-@pytest.mark.bug("TO-3", "after an upgrade: Incompatible")
 def test_processes_survive_an_upgrade(cluster, older):
     with mock.patch.object(rig, "BINARY", older):
         box = keeper(cluster.start(), 1, 1)
@@ -103,7 +95,6 @@ def test_processes_survive_an_upgrade(cluster, older):
     expect("after an upgrade", verdict(cluster.start().sandbox(box.id).exec, ASK), total)
 
 
-@pytest.mark.bug("TO-3", "beside a host that can read it: Incompatible")
 def test_a_fork_goes_to_a_host_that_can_read_its_snapshot(cluster, older):
     with mock.patch.object(rig, "BINARY", older), keeper(cluster.start(), 1, 1) as box:
         snapshot = box.snapshot()
@@ -182,7 +173,6 @@ def test_an_e2b_template_keeps_the_start_command_of_its_base(yard):
     )
 
 
-@pytest.mark.bug("UK-10", "after it has delayed its own start: excused")
 def test_a_sandbox_earns_no_excuse_by_delaying_its_commands_start(yard):
     lease = """import fcntl, os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO]); time.sleep(1)
@@ -197,9 +187,7 @@ signal.sigwait([signal.SIGIO]); time.sleep(1.5)"""
     expect("after it has delayed its own start", got, "a timeout")
 
 
-@pytest.mark.parametrize(
-    "client", ["ours", pytest.param("e2b", marks=pytest.mark.bug("UO-6", "its renewal: .*NotFound"))]
-)
+@pytest.mark.parametrize("client", ["ours", "e2b"])
 def test_an_outage_of_etcd_uses_up_no_time_to_live(cluster, client):
     yard, theirs = cluster.start(), Sandbox.create(timeout=12)
     cluster.fence("host0", 10)
@@ -286,7 +274,6 @@ except ConnectionResetError: print("a reset")"""
     expect("after its client's reset", command.wait().stdout.strip(), "a reset")
 
 
-@pytest.mark.bug("BK-4", "through a link, the tests' upload: wrote the answer")
 @pytest.mark.parametrize("by", ["upload", "cp"])
 def test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory(yard, tmp_path, by):
     (tmp_path / "expected").mkdir()
@@ -307,8 +294,8 @@ def test_an_upload_does_not_go_through_a_sandboxs_link_to_a_directory(yard, tmp_
     expect("through a link, the tests' upload", run("ln -s /app /tests/expected"), "42")
 
 
-@pytest.mark.bug("UO-10", "after both were restored: 1")
-def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(cluster):
+@pytest.mark.parametrize("hosts", ["kept", "new"])
+def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(cluster, hosts):
     def restart(script):
         cluster.up.terminate()
         cluster.up.wait(120)
@@ -322,11 +309,12 @@ def test_a_backup_of_etcd_and_the_store_together_rolls_nothing_back_in_silence(c
     restart("cp -a etcd store ..")
     box.write("/step", "2")
     box.pause()
-    restart("rm -r etcd store; mv ../etcd ../store .")
+    restart("rm -r etcd store; mv ../etcd ../store ." + "; rm -r hosts" * (hosts == "new"))
+    if hosts == "new":  # nothing but the operator is left to tell
+        control(cluster.cli("fsck", "--restored").returncode, 0)
     expect("after both were restored", verdict(box.exec, "cat /step"), "excused")
 
 
-@pytest.mark.bug("UO-10", "after a rollback that failed: Corrupt")
 def test_a_rollback_to_damaged_memory_keeps_the_sandboxs_state(cluster):
     def packs():
         return {path for path in (cluster.dir / "store").rglob("*") if "packs" in path.parts and path.is_file()}
