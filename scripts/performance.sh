@@ -11,6 +11,7 @@
 #   scripts/performance.sh run COMMIT STORE PROFILE TASKS SEED [BENCH FLAGS]
 #   scripts/performance.sh pool COMMIT STORE PROFILE TASKS
 #   scripts/performance.sh density COMMIT TASKS SEED
+#   scripts/performance.sh cold COMMIT
 #   scripts/performance.sh runsc SEED
 #   scripts/performance.sh plot
 #
@@ -98,12 +99,9 @@ try_admission() {
 	done
 }
 
-run() {
-	local commit=$1 store=$2 profile=$3 tasks=$4 seed=$5 flags=() delay=${DELAY_MS:-0} status=0
-	shift 5
-	local binary=$work/$commit/forkyard name=$work/$commit/$store-$profile-$tasks-$seed
-	((delay == 0)) || name=$work/$commit/$store+${delay}ms-$profile-$tasks-$seed
-	[[ $* != *--from-scratch* ]] || name=$work/$commit/scratch-$tasks-$seed
+# Its log is $3.up.log.
+start_cluster() {
+	local binary=$1 store=$2 name=$3 delay=${DELAY_MS:-0} flags=()
 	dir=$(mktemp -d "$work/run.XXXX")
 	trap stop_cluster EXIT
 	mkdir "$dir/ceph"
@@ -119,6 +117,7 @@ run() {
 		mkfifo "$dir/url"
 		FORKYARD_STORE=${flags[1]} "$dir/distant" -delay "${delay}ms" >"$dir/url" &
 		read -r 'flags[1]' <"$dir/url"
+		proxy=$(sed -E 's|.*@([^,/]*).*|\1|' <<<"${flags[1]}")
 	fi
 	# Two caches of the default size do not fit the disk. The baseline has no such flag.
 	[[ $("$binary" up --help) != *--host-cache* ]] || flags+=(--host-cache "${HOST_CACHE:-8GiB}")
@@ -130,6 +129,15 @@ run() {
 	done
 	# shellcheck source=/dev/null
 	. "$dir/yard/env"
+}
+
+run() {
+	local commit=$1 store=$2 profile=$3 tasks=$4 seed=$5 delay=${DELAY_MS:-0} status=0
+	shift 5
+	local binary=$work/$commit/forkyard name=$work/$commit/$store-$profile-$tasks-$seed
+	((delay == 0)) || name=$work/$commit/$store+${delay}ms-$profile-$tasks-$seed
+	[[ $* != *--from-scratch* ]] || name=$work/$commit/scratch-$tasks-$seed
+	start_cluster "$binary" "$store" "$name"
 	while df -BG --output=avail "$dir" | tail -1; do sleep 2; done >"$name.disk" 2>/dev/null &
 	rm -f "$name.log" "$name.admission"
 	# Off, as its sandboxes add to the load; that cost was not measured. It shows when a host begins to refuse, so `density` turns it on.
@@ -159,6 +167,15 @@ density() { TRY_ADMISSION=1 LIMIT=${LIMIT:-780} run "$1" ceph-in-ram-once weight
 
 pool() {
 	{ "$driver" bench merge --json "$work/$1/$2-$3-$4"-*.json || true; } | record "commit=$1" "store=$2"
+}
+
+# What a cold host costs an ordinary program, with a store that is 30 ms away.
+cold() {
+	make -s -C "$repo" "$repo/.cache/venv/ready"
+	[[ -d $work/packages ]] || "$repo/.cache/venv/bin/pip" install -q --target "$work/packages" pandas sympy
+	DELAY_MS=${DELAY_MS:-30} start_cluster "$work/$1/forkyard" ceph-in-ram-once "$work/$1/cold"
+	PATH=$work/$1:$PATH "$repo/.cache/venv/bin/python" "$repo/scripts/cold.py" "$work/packages" "$proxy" |
+		while read -r line; do record "commit=$1" <<<"$line"; done
 }
 
 runsc() {
@@ -203,6 +220,6 @@ prepare)
 	"$@"
 	touch_memory
 	;;
-all | steps | check | floor | run | pool | density | runsc | plot) "$@" ;;
-*) sed -n '2,24s/^# \?//p' "$0" >&2 && exit 2 ;;
+all | steps | check | floor | run | pool | density | cold | runsc | plot) "$@" ;;
+*) sed -n '2,25s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -25,8 +25,8 @@ const (
 	drainEvery = 250 * time.Millisecond
 	// A pool remembers the latest rememberedFiles, and at most as many again.
 	rememberedFiles = 128 << 10
-	// readBytes is how much of what a sandbox has read last is taken to be usual.
-	readBytes = 32 << 20
+	// readBytes is how much of the small files that a sandbox has read last is taken to be usual, and largeBytes how much of the others.
+	readBytes, largeBytes = 32 << 20, 64 << 20
 )
 
 // A handle tells a file from those of all other upper layers, since ext4 draws generations at random.
@@ -131,7 +131,7 @@ func (l *readLog) lastRead(h handle) uint32 {
 	return l.findLocked(h).read
 }
 
-// Reread returns the small files of the last Capture that were written on this disk, and lately read by another program.
+// Reread returns the files of the last Capture that were written on this disk, and lately read by another program.
 func (d *Disk) Reread() snapshot.FileSet {
 	d.capturing.Lock()
 	root := d.last.root
@@ -151,7 +151,7 @@ func (d *Disk) Reread() snapshot.FileSet {
 		for _, ch := range state.children {
 			if ch.dir != nil && depth < shallowDepth {
 				visit(path.Join(dir, ch.name), ch.dir, depth+1)
-			} else if ch.file != nil && lazyfs.IsSmall(&ch.file.entry) {
+			} else if ch.file != nil && lazyfs.MayBeUsual(&ch.file.entry) {
 				if when := d.pool.reads.lastRead(ch.file.handle); when > 0 {
 					reads = append(reads, read{when, dir, &ch.file.entry})
 				}
@@ -160,12 +160,15 @@ func (d *Disk) Reread() snapshot.FileSet {
 	}
 	visit("", root, 0)
 	slices.SortFunc(reads, func(a, b read) int { return cmp.Compare(b.when, a.when) })
-	set, room := snapshot.FileSet{}, int64(readBytes)
+	set, small, large := snapshot.FileSet{}, int64(readBytes), int64(largeBytes)
 	for _, r := range reads {
-		if room -= max(r.entry.Data.Size(), snapshot.PageSize); room < 0 {
-			break
+		room := &large
+		if lazyfs.IsSmall(r.entry) {
+			room = &small
 		}
-		set.Add(r.dir, r.entry.Ino)
+		if *room -= max(r.entry.Data.Size(), snapshot.PageSize); *room >= 0 {
+			set.Add(r.dir, r.entry.Ino)
+		}
 	}
 	return set
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -50,7 +51,7 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 			return fuse.Status(unix.ESTALE)
 		}
 		for _, src := range sources {
-			if failure = fs.try(n, src, use); failure == nil {
+			if failure = fs.try(req.Pid, n, src, use); failure == nil {
 				return fuse.OK
 			}
 			fs.retries.Add(1)
@@ -76,8 +77,8 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 	}
 }
 
-func (fs *filesystem) try(n *node, src source, use func(context.Context, *node, *snapshot.Entry) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), tryTimeout)
+func (fs *filesystem) try(thread uint32, n *node, src source, use func(context.Context, *node, *snapshot.Entry) error) error {
+	ctx, cancel := context.WithTimeout(cache.ForReader(context.Background(), thread), tryTimeout)
 	defer cancel()
 	if src.listing.fixed != nil {
 		return use(ctx, n, &src.listing.fixed[src.index])

@@ -95,6 +95,8 @@ func (fs *filesystem) noteRead(thread uint32, n *node, e *snapshot.Entry, r snap
 	}
 	if r.Offset == 0 && IsSmall(e) {
 		fs.noteSmallLocked(n, thread)
+	} else if r.Offset == 0 && MayBeUsual(e) {
+		n.usual = true
 	}
 	fs.mu.Unlock()
 }

@@ -61,6 +61,9 @@ func (f *fill) addUsual(a *attachment, prefix, first string) {
 	f.mu.Unlock()
 	usual := snapshot.Union(read, expected)
 	dirs := slices.DeleteFunc(slices.Sorted(maps.Keys(usual)), func(dir string) bool { return !strings.HasPrefix(dir+"/", prefix) })
+	if f.chunks.Distant() {
+		f.fetchTogether(a, usual, dirs)
+	}
 	from, _ := slices.BinarySearch(dirs, first)
 	for _, dir := range slices.Concat(dirs[from:], dirs[:from]) {
 		if !f.add(a, dir, func(e *snapshot.Entry) bool { return usual.Has(dir, e.Ino) }) {

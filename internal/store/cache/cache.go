@@ -87,8 +87,10 @@ type Cache struct {
 	peers      peers
 	needed     needed
 	damage     damage
+	distance   distance
+	runs       runs
 
-	storeSlots, prefetchSlots, decodeSlots chan struct{}
+	storeSlots, prefetchSlots, wideSlots, decodeSlots chan struct{}
 
 	memoryHits, diskHits atomic.Int64
 	statsMu              sync.Mutex
@@ -124,6 +126,7 @@ func New(cfg Config) (*Cache, error) {
 		mirror:        newMirror(cfg.Dir, cmp.Or(cfg.MaxBytes, defaultMaxBytes)),
 		flights:       flights{byPack: map[pack.ID][]*flight{}, maxHeld: memoryBytes / 2},
 		decodeSlots:   make(chan struct{}, runtime.GOMAXPROCS(0)),
+		wideSlots:     make(chan struct{}, wideReads),
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}
@@ -211,6 +214,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 			}
 		}
 		f = c.start(recordOf(ref), withLead(ref), nil)
+		c.noteMiss(ctx, ref.Pack)
 	}
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()

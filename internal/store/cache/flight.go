@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -35,6 +36,8 @@ type flight struct {
 	// doubted is the chunk that it fetches, if that was missing or had a bad hash. It then asks no peer, and if need be
 	// every endpoint of the store.
 	doubted *pack.Ref
+	// wide says that it has many bytes to save requests, so it asks no peer: that would make one for each block.
+	wide    bool
 	promote func()          // says that somebody is waiting for it
 	urgent  <-chan struct{} // closed by promote
 	done    chan struct{}   // closed once the fields below are set
@@ -133,14 +136,27 @@ func (c *Cache) start(need, want span, doubted *pack.Ref) *flight {
 
 // startLocked starts a flight, as a prefetch until it is promoted. The caller holds flights.mu.
 func (c *Cache) startLocked(s span, doubted *pack.Ref) *flight {
+	return c.launchLocked(&flight{span: s, doubted: doubted})
+}
+
+func (c *Cache) startWideLocked(s span) { c.launchLocked(&flight{span: s, wide: true}) }
+
+func (c *Cache) launchLocked(f *flight) *flight {
 	urgent := make(chan struct{})
-	f := &flight{span: s, doubted: doubted, urgent: urgent, promote: sync.OnceFunc(func() { close(urgent) }), done: make(chan struct{})}
-	c.flights.byPack[s.pack] = append(c.flights.byPack[s.pack], f)
+	f.urgent, f.promote, f.done = urgent, sync.OnceFunc(func() { close(urgent) }), make(chan struct{})
+	c.flights.byPack[f.pack] = append(c.flights.byPack[f.pack], f)
 	go c.fly(f)
 	return f
 }
 
 func (c *Cache) fly(f *flight) {
+	if f.wide {
+		select {
+		case c.wideSlots <- struct{}{}:
+			defer func() { <-c.wideSlots }()
+		case <-f.urgent:
+		}
+	}
 	// Prefetches queue here, and so can never take all the store's slots, nor stand in line before a demand.
 	select {
 	case c.prefetchSlots <- struct{}{}:
@@ -152,6 +168,8 @@ func (c *Cache) fly(f *flight) {
 			_, err := chunk.Decode(f.doubted.Hash, bytes.Clone(record))
 			return err == nil
 		}), f.span)
+	} else if f.wide {
+		f.data, f.err = c.readStore(f.span)
 	} else if f.data, f.fromPeers = c.readPeers(f.span); !f.fromPeers {
 		f.data, f.err = c.readStore(f.span)
 	}
@@ -169,11 +187,13 @@ func (c *Cache) readStore(s span) ([]byte, error) { return c.readStoreIn(context
 func (c *Cache) readStoreIn(ctx context.Context, s span) ([]byte, error) {
 	c.storeSlots <- struct{}{}
 	defer func() { <-c.storeSlots }()
-	progress := c.storeReads.begin()
+	began, progress := time.Now(), c.storeReads.begin()
 	data, err := c.store.Get(progress.Watch(ctx), s.pack.String(), s.from, s.size())
 	c.storeReads.end(progress, err)
 	if err != nil {
 		c.count(func(s *Stats) { s.StoreFailures++ })
+	} else {
+		c.distance.note(len(data), time.Since(began))
 	}
 	c.count(func(s *Stats) { s.StoreReads, s.StoreReadBytes = s.StoreReads+1, s.StoreReadBytes+int64(len(data)) })
 	return data, err

@@ -124,7 +124,7 @@ func (m *mirror) touch(id pack.ID) {
 
 // write reports whether it kept data.
 func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
-	if m.dir == "" || m.diskIsShort() {
+	if !m.hasRoom() {
 		return false
 	}
 	f, err := os.OpenFile(m.path(id), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -152,10 +152,10 @@ func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
 	return err == nil
 }
 
-// diskIsShort stops writes, since removing packs from a busy disk can be slower than adding them.
-func (m *mirror) diskIsShort() bool {
+// hasRoom stops writes early, since removing packs from a busy disk can be slower than adding them.
+func (m *mirror) hasRoom() bool {
 	var disk unix.Statfs_t
-	return unix.Statfs(m.dir, &disk) == nil && int64(disk.Bavail)*disk.Bsize < spareBytes
+	return m.dir != "" && (unix.Statfs(m.dir, &disk) != nil || int64(disk.Bavail)*disk.Bsize >= spareBytes)
 }
 
 func (m *mirror) dueLocked() bool { return m.written > min(m.maxBytes/trimSteps, spareBytes/2) }

@@ -21,12 +21,12 @@ const (
 // Prefetch brings chunks into the cache in few requests, which give way to readers who are waiting. It returns when
 // they have arrived. They are checked when they are read.
 func (c *Cache) Prefetch(ctx context.Context, refs []pack.Ref) error {
-	return waitAll(ctx, c.fetch(refs))
+	return waitAll(ctx, c.fetch(ctx, refs))
 }
 
 // Load is Prefetch for a reader who is waiting.
 func (c *Cache) Load(ctx context.Context, refs []pack.Ref) error {
-	flights := c.fetch(refs)
+	flights := c.fetch(ctx, refs)
 	for _, f := range flights {
 		f.promote()
 	}
@@ -58,7 +58,23 @@ func waitAll(ctx context.Context, flights []*flight) error {
 }
 
 // fetch returns flights for those of refs that are not at hand.
-func (c *Cache) fetch(refs []pack.Ref) []*flight {
+func (c *Cache) fetch(ctx context.Context, refs []pack.Ref) []*flight {
+	var missed []pack.ID
+	flights := c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
+		missed = append(missed, missing[0].Pack)
+		for _, s := range coalesce(missing) {
+			started = append(started, c.startLocked(s, nil))
+		}
+		return started
+	})
+	for _, id := range missed {
+		c.noteMiss(ctx, id)
+	}
+	return flights
+}
+
+// fetchAs is fetch with a way to start flights. That is given one pack's refs in order, and is called with flights.mu held.
+func (c *Cache) fetchAs(refs []pack.Ref, startLocked func(missing []pack.Ref) []*flight) []*flight {
 	var wanted []pack.Ref
 	for _, ref := range refs {
 		if ref.Pack.IsScratch() || checkRef(ref) != nil {
@@ -84,8 +100,8 @@ func (c *Cache) fetch(refs []pack.Ref) []*flight {
 		c.flights.mu.Unlock()
 		missing = c.mirror.missing(missing)
 		c.flights.mu.Lock()
-		for _, s := range coalesce(c.joinLocked(missing, &flights)) {
-			flights = append(flights, c.startLocked(s, nil))
+		if missing = c.joinLocked(missing, &flights); len(missing) > 0 {
+			flights = append(flights, startLocked(missing)...)
 		}
 		c.flights.mu.Unlock()
 		wanted = wanted[n:]

@@ -1,0 +1,111 @@
+package cache
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/store/pack"
+)
+
+// A program that reads a thousand files waits for a distant store a thousand times. So once its misses in a pack have cost as
+// much as all of the pack would, the rest is fetched behind them: at 30 ms a request, after the second. Only one reader's own
+// run of misses counts, so siblings that read a file each fetch no byte more. See journal/distant-store.md.
+const (
+	// A run is leastRun misses, each within runGap of the last.
+	leastRun, runGap = 4, 2 * time.Second
+	// mostRuns bounds the readers that are followed, and mostRunPacks the packs of each.
+	mostRuns, mostRunPacks = 1024, 1024
+	// wideReads is how many reads of over maxRequest are made at once, unless somebody waits for them.
+	wideReads = 8
+)
+
+type readerKey struct{}
+
+// ForReader says that the reads made with the result are for one thread, which waits for each in turn.
+func ForReader(ctx context.Context, thread uint32) context.Context {
+	return context.WithValue(ctx, readerKey{}, thread)
+}
+
+// A run is one reader's latest misses.
+type run struct {
+	misses int
+	last   time.Time
+	// byPack counts them. It is negative for a pack that has been fetched.
+	byPack map[pack.ID]int64
+}
+
+type runs struct {
+	mu       sync.Mutex
+	byReader map[uint32]*run
+}
+
+// note counts a miss, at which a request is worth that many bytes. It reports whether the reader is on a run, and whether to fetch the pack.
+func (rs *runs) note(reader uint32, id pack.ID, worth int64) (running, fetch bool) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	r := rs.byReader[reader]
+	if r == nil || time.Since(r.last) > runGap || len(r.byPack) >= mostRunPacks {
+		if rs.byReader == nil || len(rs.byReader) >= mostRuns {
+			rs.byReader = map[uint32]*run{}
+		}
+		r = &run{byPack: map[pack.ID]int64{}}
+		rs.byReader[reader] = r
+	}
+	r.misses++
+	r.last = time.Now()
+	if r.byPack[id] >= 0 {
+		r.byPack[id]++
+	}
+	running = r.misses >= leastRun
+	if fetch = running && r.byPack[id]*worth >= pack.Size; fetch {
+		r.byPack[id] = -1
+	}
+	return running, fetch
+}
+
+// noteMiss is for a read that has just had to start a flight.
+func (c *Cache) noteMiss(ctx context.Context, id pack.ID) {
+	reader, known := ctx.Value(readerKey{}).(uint32)
+	if !known {
+		return
+	}
+	switch running, fetch := c.runs.note(reader, id, c.distance.worth()); {
+	case fetch && c.mirror.hasRoom():
+		whole := span{id, 0, pack.Size}
+		c.flights.mu.Lock()
+		defer c.flights.mu.Unlock()
+		if c.flights.findLocked(whole) == nil {
+			c.startWideLocked(whole)
+		}
+	case running:
+		c.measure(id) // peers may have served all the misses
+	}
+}
+
+// PrefetchAround starts a Prefetch that saves requests with whatever lies between the chunks, as far as the store's distance makes that pay.
+func (c *Cache) PrefetchAround(refs []pack.Ref) {
+	worth := c.distance.worth()
+	c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
+		for _, s := range bridge(coalesce(missing), worth) {
+			if s.size() > maxRequest {
+				c.startWideLocked(s)
+			} else {
+				c.startLocked(s, nil)
+			}
+		}
+		return nil
+	})
+}
+
+// bridge joins those of one pack's spans, which are in order, that are at most gap apart.
+func bridge(spans []span, gap int64) (joined []span) {
+	for _, s := range spans {
+		if last := len(joined) - 1; last >= 0 && s.from-joined[last].to <= gap {
+			joined[last].to = max(joined[last].to, s.to)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
