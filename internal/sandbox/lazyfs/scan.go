@@ -43,7 +43,7 @@ func (fs *filesystem) noteScanLocked(d *directory, src source, thread uint32, ev
 		return
 	}
 	all := func(*snapshot.Entry) bool { return true }
-	fs.startFill(evicted, func(f *fill) { f.add(d.owner, d.path(), all) }, func() { s.length = 0 })
+	fs.startFill(thread, evicted, func(f *fill) { f.add(d.owner, d.path(), all) }, func() { s.length = 0 })
 	// What lies at the top of a file system has nothing in common.
 	for level, branch := 0, d; level < scanReach && branch.up != nil && branch.up.up != nil; level, branch = level+1, branch.up {
 		above := &branch.up.scan
@@ -51,7 +51,7 @@ func (fs *filesystem) noteScanLocked(d *directory, src source, thread uint32, ev
 		above.branch, above.branchAt, above.thread = branch, now(), thread
 		if second && !above.filling {
 			above.filling = true
-			fs.startFill(evicted, func(f *fill) { f.addBelow(d.owner, branch.up.path(), branch.name, all) }, func() { above.filling = false })
+			fs.startFill(thread, evicted, func(f *fill) { f.addBelow(d.owner, branch.up.path(), branch.name, all) }, func() { above.filling = false })
 		}
 		if above.filling {
 			return

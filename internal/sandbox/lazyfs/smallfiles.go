@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -60,6 +61,8 @@ func (n *node) openName() (*directory, source) {
 // A fill warms small files. Errors only leave them cold.
 type fill struct {
 	*filesystem
+	// ctx has its misses count as those of the thread that it works for.
+	ctx context.Context
 	// evicted says that the kernel has lost some of what it was given, so that only recent gifts count.
 	evicted bool
 	width   chan struct{}
@@ -69,9 +72,10 @@ type fill struct {
 }
 
 // startFill calls plan in the background, and then done, with fs.mu held, once all that it has added is warm.
-func (fs *filesystem) startFill(evicted bool, plan func(*fill), done func()) {
+func (fs *filesystem) startFill(thread uint32, evicted bool, plan func(*fill), done func()) {
 	f := &fill{
-		filesystem: fs, evicted: evicted, width: make(chan struct{}, fillWidth), bytesLeft: fillBytes, dirsLeft: fillDirs,
+		filesystem: fs, ctx: cache.ForReader(fs.ctx, thread), evicted: evicted,
+		width: make(chan struct{}, fillWidth), bytesLeft: fillBytes, dirsLeft: fillDirs,
 	}
 	go func() {
 		plan(f)

@@ -51,7 +51,7 @@ func (fs *filesystem) noteUsualLocked(d *directory, n *node, thread uint32, evic
 		return
 	}
 	h.filling = true
-	fs.startFill(evicted, func(f *fill) { f.addUsual(a, top.name+"/", dir) }, func() { *h = habit{} })
+	fs.startFill(thread, evicted, func(f *fill) { f.addUsual(a, top.name+"/", dir) }, func() { *h = habit{} })
 }
 
 // addUsual adds the usual files of a layer whose paths have a prefix, in order from the directory called first.
@@ -136,7 +136,7 @@ func (c *controller) LoadUsual(target Target, _ *struct{}) error {
 	var filling sync.WaitGroup
 	for _, layer := range layers {
 		filling.Add(1)
-		fs.startFill(false, func(f *fill) { f.addUsual(layer, "", "") }, filling.Done)
+		fs.startFill(0, false, func(f *fill) { f.addUsual(layer, "", "") }, filling.Done)
 	}
 	filling.Wait()
 	return nil
