@@ -13,7 +13,7 @@ import (
 // run of misses counts, so siblings that read a file each fetch no byte more. See journal/distant-store.md.
 const (
 	// A run is leastRun misses, each within runGap of the last.
-	leastRun, runGap = 4, 2 * time.Second
+	leastRun, runGap = 8, 2 * time.Second
 	// mostRuns bounds the readers that are followed, and mostRunPacks the packs of each.
 	mostRuns, mostRunPacks = 1024, 1024
 	// wideReads is how many reads of over maxRequest are made at once, unless somebody waits for them.
