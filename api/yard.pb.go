@@ -376,7 +376,9 @@ type Saved struct {
 	Digest   string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	At       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// Its host was stopping and could not capture its processes, so it has its files alone.
-	FilesOnly     bool `protobuf:"varint,20,opt,name=files_only,json=filesOnly,proto3" json:"files_only,omitempty"`
+	FilesOnly bool `protobuf:"varint,20,opt,name=files_only,json=filesOnly,proto3" json:"files_only,omitempty"`
+	// As a Snapshot's.
+	Untried       string `protobuf:"bytes,55,opt,name=untried,proto3" json:"untried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *Saved) GetFilesOnly() bool {
 		return x.FilesOnly
 	}
 	return false
+}
+
+func (x *Saved) GetUntried() string {
+	if x != nil {
+		return x.Untried
+	}
+	return ""
 }
 
 // Timing says where a call's time went, in microseconds.
@@ -1169,8 +1178,10 @@ type Snapshot struct {
 	// What taking it added to the store.
 	NewBytes uint64 `protobuf:"varint,9,opt,name=new_bytes,json=newBytes,proto3" json:"new_bytes,omitempty"`
 	// Its memory and files, as if nothing were shared or compressed.
-	LogicalBytes  uint64  `protobuf:"varint,10,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
-	Timing        *Timing `protobuf:"bytes,11,opt,name=timing,proto3" json:"timing,omitempty"`
+	LogicalBytes uint64  `protobuf:"varint,10,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	Timing       *Timing `protobuf:"bytes,11,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Why it was not restored on trial before it was saved, so that a fork may find it Incompatible. It is usually empty.
+	Untried       string `protobuf:"bytes,55,opt,name=untried,proto3" json:"untried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1291,13 @@ func (x *Snapshot) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Snapshot) GetUntried() string {
+	if x != nil {
+		return x.Untried
+	}
+	return ""
 }
 
 type Image struct {
@@ -2160,6 +2178,7 @@ type Outcome struct {
 	// Of a resume.
 	Timing *Timing `protobuf:"bytes,5,opt,name=timing,proto3" json:"timing,omitempty"`
 	// Of a resume: what the pause could not keep as it was. A program may behave differently for it.
+	// Of a pause or a park: that it was not restored on trial.
 	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5766,13 +5785,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fINCOMPATIBLE\x10\f\x12\x12\n" +
 	"\x0eALREADY_EXISTS\x10\r\x12\t\n" +
 	"\x05MOVED\x10\x0e\x12\x0f\n" +
-	"\vINTERRUPTED\x10\x0f\"\x86\x01\n" +
+	"\vINTERRUPTED\x10\x0f\"\xa0\x01\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12*\n" +
 	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x1d\n" +
 	"\n" +
-	"files_only\x18\x14 \x01(\bR\tfilesOnly\"\xc9\x01\n" +
+	"files_only\x18\x14 \x01(\bR\tfilesOnly\x12\x18\n" +
+	"\auntried\x187 \x01(\tR\auntried\"\xc9\x01\n" +
 	"\x06Timing\x12\x19\n" +
 	"\bqueue_us\x18\x01 \x01(\x03R\aqueueUs\x12\x17\n" +
 	"\aetcd_us\x18\x02 \x01(\x03R\x06etcdUs\x12\x19\n" +
@@ -5858,7 +5878,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\athreads\x18\x04 \x01(\rR\athreads\x12\x15\n" +
 	"\x06cpu_us\x18\x05 \x01(\x04R\x05cpuUs\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\tR\x04held\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xdc\x03\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xf6\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x18\n" +
@@ -5871,7 +5891,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tnew_bytes\x18\t \x01(\x04R\bnewBytes\x12#\n" +
 	"\rlogical_bytes\x18\n" +
 	" \x01(\x04R\flogicalBytes\x12+\n" +
-	"\x06timing\x18\v \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x1a9\n" +
+	"\x06timing\x18\v \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12\x18\n" +
+	"\auntried\x187 \x01(\tR\auntried\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +

@@ -226,7 +226,7 @@ func (g *Gateway) snapshotLastSaved(ctx context.Context, req *api.TakeSnapshotRe
 		}
 		snap := &ledger.Snapshot{
 			ID: id, Parent: record.Line, Sandbox: record.ID, Spec: record.Spec, Labels: map[string]string{},
-			Created: time.Now(), Root: record.Root, Needs: record.Needs,
+			Created: time.Now(), Root: record.Root, Needs: record.Needs, Untried: record.Saved.GetUntried(),
 		}
 		maps.Copy(snap.Labels, record.Labels)
 		maps.Copy(snap.Labels, req.Labels)

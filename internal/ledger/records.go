@@ -177,7 +177,7 @@ type Snapshot struct {
 	Created, Expires       time.Time
 	NewBytes, LogicalBytes uint64
 	Root                   snapshot.Root
-	Needs                  string
+	Needs, Untried         string
 	// Home took it, and so is likely to have its data. It guides placement only.
 	Home IncarnationID
 
@@ -191,6 +191,7 @@ func (s *Snapshot) API() *api.Snapshot {
 	return &api.Snapshot{
 		Id: s.ID, Parent: s.Parent, Sandbox: s.Sandbox, Digest: s.Root.Digest().String(), Spec: s.Spec, Labels: s.Labels,
 		Created: timestamp(s.Created), Expires: timestamp(s.Expires), NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes,
+		Untried: s.Untried,
 	}
 }
 

@@ -380,6 +380,7 @@ type Snapshot struct {
 	LogicalBytes uint64                 `protobuf:"varint,10,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	// The incarnation that took it.
 	Home          string `protobuf:"bytes,11,opt,name=home,proto3" json:"home,omitempty"`
+	Untried       string `protobuf:"bytes,55,opt,name=untried,proto3" json:"untried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +488,13 @@ func (x *Snapshot) GetLogicalBytes() uint64 {
 func (x *Snapshot) GetHome() string {
 	if x != nil {
 		return x.Home
+	}
+	return ""
+}
+
+func (x *Snapshot) GetUntried() string {
+	if x != nil {
+		return x.Untried
 	}
 	return ""
 }
@@ -998,7 +1006,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"fromBackup\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\x03\n" +
 	"\bSnapshot\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -1011,7 +1019,8 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\tnew_bytes\x18\t \x01(\x04R\bnewBytes\x12#\n" +
 	"\rlogical_bytes\x18\n" +
 	" \x01(\x04R\flogicalBytes\x12\x12\n" +
-	"\x04home\x18\v \x01(\tR\x04home\x1a9\n" +
+	"\x04home\x18\v \x01(\tR\x04home\x12\x18\n" +
+	"\auntried\x187 \x01(\tR\auntried\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x99\x01\n" +
