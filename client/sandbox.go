@@ -112,6 +112,7 @@ func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
 }
 
 // Snapshot saves the sandbox, which runs on, and returns once storage has acknowledged it.
+// Info.Untried is set in the rare case that it was not restored on trial first.
 func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, error) {
 	o := only(options)
 	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
@@ -132,6 +133,7 @@ func (s *Sandbox) Rollback(ctx context.Context, to *Snapshot) error {
 }
 
 // Pause saves the sandbox and takes it off its host. Any call resumes it.
+// Client.Pause also returns a warning if it was not restored on trial first.
 func (s *Sandbox) Pause(ctx context.Context) error { return s.alone(ctx, s.client.Pause, Options{}) }
 
 // PauseAndHold is Pause, except that only Resume ends it. Other calls, but for Destroy, wait for that.

@@ -12,12 +12,24 @@ nothing ties them to what a capture checks. So each capture is now restored once
 - **A park has no tree,** so it gets an outline: the upper layer's names and sizes, with holes for what has been written. A whole capture
   would read every written file at each park, or keep a second copy of it. A wake uses the sandbox's own disk, which no trial can touch.
 - **Room.** Memory that is paged is never read. The rest is estimated, and trials may have half of what is free below the mark at which the guard releases
-  sandboxes. One is called off if the guard begins to freeze. Its disk is claimed as a snapshot's is. Without room the capture goes ahead, as `no_room`.
+  sandboxes. One is called off if the guard begins to freeze. Its disk is claimed as a snapshot's is. [Below](#room-is-kept) is what happens without room.
 - **Whose fault** (`judgeRestore`, which real restores use too). A failure is the state's if it comes three times, and is none of: a failed read, an outage,
   a damaged disk, a kill from outside, a step that does not depend on the state, a jail that does not start, or a shortage of something that sandboxes share.
   Then the capture is `Uncapturable`. After any other, or 15 s with no progress, it goes ahead as `host_fault`, and the trial is killed and not waited for.
 - **Locks.** Each jail has its own inodes, but for those of eventfds and the like, and a lock on one of those refuses the capture earlier
   ([KN-12](bug-locks-on-shared-inodes.md)). A lock that is busy never counts against the state.
+
+## Room is kept
+At first a capture with no room went ahead untried, and only a metric showed it. A host is fullest at a preemption, which is when an unrestorable save costs most: at 90% there was room for no trial at all,
+and below that, trials that came together took it from each other. `TestRoomForTrials` failed so, for four small Pythons.
+
+- **A reserve.** Trials may always have a 32nd of the host, 512 MiB of 16 GiB, where a small Python's is put at about 3 MiB. It comes from the 16th by which a host may pass its ceiling, so sandboxes lose nothing.
+  The guard calls off only a trial beyond it. A pause's trial may use the disk that is kept for pauses.
+- **Trials queue,** for up to 2 s.
+- **A save that still has no room is refused,** if its neighbours have that room. The sandbox runs on. A pause is then tried again alone, smallest first, as one that lacks disk is, and only then goes untried.
+- **Not refused:** a save that could never be tried on this host, or it could never be saved; a park, as a host that cannot park ends sandboxes; and a trial that a fault spoilt, as a failing host is a reason to save at once.
+  Each says so in its reply, and the record keeps it.
+- **Not built:** counting a waiting trial as memory in use, so that the policy makes room. A large one would pass the marks at which neighbours' commands are held and interrupted.
 
 ## What it cannot see
 A host with another kernel or other sysctls; a restore that succeeds and differs; the bytes that only `Consume` reads; a wake that fails on the

@@ -24,6 +24,9 @@ func snapshotCommand() *cobra.Command {
 		if bar.stop(); err != nil {
 			return err
 		}
+		if why := snap.Info.Untried; why != "" {
+			s.remark("It was not restored on trial, as %s.", why)
+		}
 		return s.print(object(snap.Info), row(snap.ID))
 	})
 }

@@ -309,7 +309,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 // Park implements Host.
 func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
-		return h.each(boxes, func(b *box) error {
+		outcomes := h.each(boxes, func(b *box) error {
 			if err := h.ensureLocked(ctx, b); err != nil {
 				return err
 			}
@@ -321,7 +321,13 @@ func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes,
 				return b.live.Load().OffloadNow(ctx)
 			}
 			return b.live.Load().Park(ctx)
-		}), nil
+		})
+		for i, b := range boxes {
+			if in := b.live.Load(); in != nil && !req.Offload {
+				warnUntried(outcomes[i], in.ParkTrial().Untried())
+			}
+		}
+		return outcomes, nil
 	})
 }
 

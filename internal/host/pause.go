@@ -181,12 +181,18 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		}
 	}
 	h.witnessSoon(ctx, latest)
-	return h.each(boxes, func(b *box) error {
+	outcomes := h.each(boxes, func(b *box) error {
 		if s := saves[b]; s != nil {
 			return s.err
 		}
 		return nil
-	}), nil
+	})
+	for i, b := range boxes {
+		if b.record != nil {
+			warnUntried(outcomes[i], b.record.Saved.GetUntried())
+		}
+	}
+	return outcomes, nil
 }
 
 // commitStoredLocked commits those of saves whose packs are all in the store, and returns the others.
@@ -207,7 +213,7 @@ func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
 	s.err = h.updateLocked(s.box, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		if s.capture != nil { // else it never started, so its saved state is all that it has
 			setSaved(next, "", s.root, s.capture.Needs)
-			next.OpenFileBytes = s.capture.OpenFileBytes
+			next.OpenFileBytes, next.Saved.Untried = s.capture.OpenFileBytes, s.capture.Trial.Untried()
 		}
 		next.Incarnation = ""
 		next.Displaced = how.displaces

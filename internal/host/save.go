@@ -156,7 +156,7 @@ func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *l
 	}
 	defer capture.Release()
 	timing.StoppedUs, timing.RunUs = capture.Stopped.Microseconds(), time.Since(began).Microseconds()
-	snap.Needs, snap.LogicalBytes = capture.Needs, capture.LogicalBytes
+	snap.Needs, snap.LogicalBytes, snap.Untried = capture.Needs, capture.LogicalBytes, capture.Trial.Untried()
 
 	sample, err := snapshot.SampleUnsaved(ctx, h.chunks, capture.Root)
 	if err != nil {
@@ -252,6 +252,7 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 	err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		snap.Parent, snap.Spec, next.Line = next.Line, next.Spec, snap.ID
 		setSaved(next, snap.ID, snap.Root, snap.Needs)
+		next.Saved.Untried = snap.Untried
 		return ledger.Commit{Upload: up.id, CloseUpload: true, Once: snap.ID, Holders: lenders, Put: []ledger.Record{snap}}, nil
 	})
 	up.closed = err == nil

@@ -70,8 +70,8 @@ type Config struct {
 	// AdmitCapture, if set, is asked before a snapshot or a park writes up to that much
 	// to Scratch. It may refuse. done is called when the capture is over. Stop does not ask.
 	AdmitCapture func(bytes uint64) (done func(), err error)
-	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. If it refuses, the capture stays untried.
-	AdmitTrial func(bytes uint64) (done func(), ok bool)
+	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. leaves says that it is a pause's.
+	AdmitTrial func(bytes uint64, leaves bool) (done func(), ok bool)
 	// DiskSilence, if set, says for how long the disk of Dir has not answered, or zero. Calls do not overlap.
 	DiskSilence func() time.Duration
 	// CaptureMemory is the size of the budget.Pool for captures. Zero means no limit.

@@ -89,6 +89,8 @@ type Sandbox struct {
 	processesDropped atomic.Bool
 	// lostMemory is set, with processesDropped, by loseMemory.
 	lostMemory atomic.Pointer[error]
+	// parkTrial is for ParkTrial.
+	parkTrial atomic.Value
 	// scratchHeld is for ScratchBytes.
 	scratchHeld atomic.Uint64
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -20,7 +19,7 @@ import (
 // No list of checks at a capture is ever complete, so each is restored once before anybody relies on it (rule 10). The trial
 // is an ordinary Start with the same limits, and so has a jail, ids and a disk of its own. It has no network and no commands,
 // and is killed before any of the programs' code runs. Only a failure that lies in the state refuses the capture. After any
-// other, the capture goes ahead untried. See journal/trial-restore.md.
+// other, and where waiting for room could lose the state, the capture goes ahead untried and says so. See journal/trial-restore.md.
 
 // A Trial is how a trial restore has ended. The zero value is none.
 type Trial string
@@ -34,6 +33,17 @@ const (
 	HostFault Trial = "host_fault"
 )
 
+// Untried says why a capture was not restored on trial. It is empty if it was, or had no processes to restore.
+func (t Trial) Untried() string {
+	return map[Trial]string{NoRoom: "its host had no room for that", HostFault: "a fault of its host spoilt the trial"}[t]
+}
+
+// ParkTrial is how the trial of its last park has ended.
+func (s *Sandbox) ParkTrial() Trial {
+	trial, _ := s.parkTrial.Load().(Trial)
+	return trial
+}
+
 const (
 	// A trial may go without progress for one part in trialShare of the time that its capture may.
 	trialShare    = 8
@@ -42,7 +52,6 @@ const (
 
 var (
 	errRebuilt = api.Errorf(api.Unavailable, "it was restored only on trial")
-	errNoRoom  = errors.New("the host has no room for a trial")
 
 	trials = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "forkyard_trial_restores_total", Help: "Captures that were restored on trial, were refused for failing that, or went untried, and why.",
@@ -54,7 +63,13 @@ func (s *Sandbox) try(ctx context.Context, c *Capture, p purpose) (err error) {
 	if c.Trial != "" {
 		return nil
 	}
-	c.Trial, err = s.verdict(ctx, s.restoreOnTrial(ctx, c, p))
+	if err = s.restoreOnTrial(ctx, c, p); errors.Is(err, errNoRoom) {
+		if later := s.deferForRoom(ctx, c.trialRoom, p, err); later != nil {
+			c.Release()
+			return later
+		}
+	}
+	c.Trial, err = s.verdict(ctx, err)
 	// What is known not to wake must not replace a save that may be good.
 	if denied := s.commands.whyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
 		err = api.Errorf(api.Uncapturable, "it does not wake: %s", api.FailureOf(denied).Message)
@@ -72,15 +87,16 @@ func (s *Sandbox) tryPark(ctx context.Context, at *instant) error {
 		defer c.Release()
 		err = s.restoreOnTrial(ctx, c, purpose{})
 	}
-	_, err = s.verdict(ctx, err)
+	trial, err := s.verdict(ctx, err)
+	s.parkTrial.Store(trial)
 	return err
 }
 
 func (s *Sandbox) outline(ctx context.Context, at instant) (_ *Capture, err error) {
-	// Parks relieve a host that is short of memory, and must not wait for its store.
-	done, ok := s.rt.admitTrial(trialRoomFor(at.image))
-	if !ok {
-		return nil, errNoRoom
+	// Parks relieve a host that is short of memory, so they are never put off for room, and must not wait for its store.
+	done, _, err := s.rt.admitTrial(ctx, trialRoomFor(at.image), purpose{})
+	if err != nil {
+		return nil, err
 	}
 	if done(); s.rt.outageSince(time.Now().Add(-stall.Tolerated)) {
 		return nil, errors.New("etcd or the store is away")
@@ -121,9 +137,9 @@ func (s *Sandbox) verdict(ctx context.Context, err error) (outcome Trial, refusa
 // waits for the store outlives its killing.
 func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, p purpose) error {
 	rt := s.rt
-	done, ok := rt.admitTrial(c.trialRoom)
-	if !ok {
-		return errNoRoom
+	done, reserved, err := rt.admitTrial(outer, c.trialRoom, p)
+	if err != nil {
+		return err
 	}
 	var moved atomic.Bool
 	ctx, callOff := context.WithCancel(snapshot.WithProgress(outer, func() {
@@ -154,7 +170,7 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, p purpose) e
 		case <-ticks:
 		}
 		switch {
-		case float64(rt.private.Load()) > freezeAbove*float64(rt.memoryCapacity()):
+		case !reserved && float64(rt.private.Load()) > freezeAbove*float64(rt.memoryCapacity()):
 			return errNoRoom
 		case moved.Swap(false):
 			last = time.Now()
@@ -162,29 +178,4 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, p purpose) e
 			return errSilent
 		}
 	}
-}
-
-// A trialRoom is the bytes that a trial takes of its host.
-type trialRoom struct{ memory, disk int64 }
-
-func trialRoomFor(image *process.Image) trialRoom {
-	return trialRoom{int64(image.RestoreBytes), withMetadata(image.Room.Own + image.Room.Inherited)}
-}
-
-// admitTrial claims room for a trial. Trials may have half the memory that is left, as the programs may fill the other half.
-func (rt *Runtime) admitTrial(need trialRoom) (done func(), ok bool) {
-	used, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
-	room := (int64(releaseBelow*float64(rt.memoryCapacity())) - int64(used.Private)) / 2
-	freeDisk := func() {}
-	if ok = rt.trialBytes.Add(need.memory) <= room; ok && rt.cfg.AdmitTrial != nil {
-		freeDisk, ok = rt.cfg.AdmitTrial(uint64(need.disk))
-	}
-	if !ok {
-		rt.trialBytes.Add(-need.memory)
-		return nil, false
-	}
-	return func() {
-		freeDisk()
-		rt.trialBytes.Add(-need.memory)
-	}, true
 }

@@ -14,7 +14,7 @@ import (
 
 // untried returns a host that never has room for a trial.
 func (y *yard) untried(t testing.TB) *yard {
-	return y.another(t, 1<<30, Config{AdmitTrial: func(uint64) (func(), bool) { return nil, false }})
+	return y.another(t, 1<<30, Config{AdmitTrial: func(uint64, bool) (func(), bool) { return nil, false }})
 }
 
 // serve starts a Python program that goes on to evaluate each line that ask gives it.
@@ -209,7 +209,7 @@ func TestTheTrialRestore(t *testing.T) {
 	y := newYard(t)
 	t.Run("HangsNoCaptureAndBlamesNoProgram", func(t *testing.T) {
 		// The file server falls silent just as the trial begins.
-		silent := y.another(t, 1<<30, Config{AdmitTrial: func(uint64) (func(), bool) {
+		silent := y.another(t, 1<<30, Config{AdmitTrial: func(uint64, bool) (func(), bool) {
 			return func() {}, unix.Kill(y.env.ServerPID, unix.SIGSTOP) == nil
 		}})
 		silent.silence = 8 * time.Second
@@ -225,7 +225,7 @@ func TestTheTrialRestore(t *testing.T) {
 	t.Run("OfAParkGivesWayToACall", func(t *testing.T) {
 		trying := make(chan struct{}, 1)
 		var asked atomic.Int32
-		silent := y.another(t, 1<<30, Config{AdmitTrial: func(uint64) (func(), bool) {
+		silent := y.another(t, 1<<30, Config{AdmitTrial: func(uint64, bool) (func(), bool) {
 			if asked.Add(1) == 2 { // once for the outline, and then for the trial
 				_ = unix.Kill(y.env.ServerPID, unix.SIGSTOP) // it is our child
 				trying <- struct{}{}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"strings"
@@ -67,7 +68,17 @@ func TestProcessesThatCannotBeRestoredLeaveTheFiles(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)
 		sh(t, box, "yes | head -c 350M >/dev/.shm/large")
 		spoilParked(t, c, box)
-		check(t, box.Pause(ctx))
+		if snap := must(box.Snapshot(ctx))(t); snap.Info.Untried == "" || must(snap.Get(ctx))(t).Untried == "" {
+			t.Errorf("the snapshot %v does not say that it is untried", snap.Info)
+		}
+		for _, call := range []func(context.Context, client.Batch) ([]*api.Outcome, error){c.Park, c.Pause} {
+			if outcome := must(call(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}}))(t)[0]; !strings.Contains(fmt.Sprint(outcome.Warnings), "on trial") {
+				t.Errorf("%v does not say that it is untried", outcome)
+			}
+		}
+		if saved := must(box.Get(ctx))(t).Saved; saved.Untried == "" {
+			t.Errorf("%v does not say that it is untried", saved)
+		}
 		wantFilesAlone(t, c, box)
 	})
 	t.Run("ASnapshotBeyondItsLimits", func(t *testing.T) {

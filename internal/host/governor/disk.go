@@ -104,13 +104,18 @@ func (d *diskAccount) claim(bytes uint64, keepLocked func() uint64) (done func()
 	}, true
 }
 
-// admit is claim, with a fresh measurement before it refuses.
-func (d *diskAccount) admit(bytes uint64, keepLocked func() uint64) (done func(), err error) {
-	done, ok := d.claim(bytes, keepLocked)
-	if !ok {
-		d.measure(unknownMemory)
-		done, ok = d.claim(bytes, keepLocked)
+// claimAfresh is claim, with a fresh measurement before it refuses.
+func (d *diskAccount) claimAfresh(bytes uint64, keepLocked func() uint64) (done func(), ok bool) {
+	if done, ok = d.claim(bytes, keepLocked); ok {
+		return done, true
 	}
+	d.measure(unknownMemory)
+	return d.claim(bytes, keepLocked)
+}
+
+// admit is claimAfresh for a capture.
+func (d *diskAccount) admit(bytes uint64, keepLocked func() uint64) (done func(), err error) {
+	done, ok := d.claimAfresh(bytes, keepLocked)
 	if !ok {
 		countRefusedCapture()
 		return nil, Refusal("the host's disk is short: a capture may need %d MiB, and the %d MiB that are free must stay so for pausing its sandboxes",
@@ -124,9 +129,14 @@ func (g *Governor) AdmitCapture(bytes uint64) (done func(), err error) {
 	return g.disk.admit(bytes, func() uint64 { return g.disk.largest + g.settings.DiskCritical })
 }
 
-// AdmitTrial suits sandbox.Config. A trial must leave room to pause, too.
-func (g *Governor) AdmitTrial(bytes uint64) (done func(), ok bool) {
-	return g.disk.claim(bytes, func() uint64 { return g.disk.largest + g.settings.DiskCritical })
+// AdmitTrial suits sandbox.Config. A trial must leave room to pause, too, unless it is part of a pause.
+func (g *Governor) AdmitTrial(bytes uint64, leaves bool) (done func(), ok bool) {
+	return g.disk.claimAfresh(bytes, func() uint64 {
+		if leaves {
+			return lastDisk
+		}
+		return g.disk.largest + g.settings.DiskCritical
+	})
 }
 
 func (d *diskAccount) admitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {
