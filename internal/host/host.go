@@ -126,6 +126,8 @@ type Host struct {
 
 	mu    sync.Mutex
 	boxes map[string]*box
+
+	savedCopies savedCopies
 }
 
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
@@ -221,6 +223,7 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.given.Fence.OnFreeze(h.runtime.TakeOverFreeze)
+	h.chunks.SetOtherCopy(h.findSavedCopy)
 	h.governor.Start(h.life, h.runtime)
 	h.shieldCluster()
 	return nil

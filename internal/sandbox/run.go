@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -291,4 +292,14 @@ func stateBytes(image *process.Image) int64 {
 		return 0
 	}
 	return int64(len(image.State))
+}
+
+// PagedFrom returns the ids of the sandboxes whose memory is read from a pack as it is touched.
+func (rt *Runtime) PagedFrom(id pack.ID) (ids []string) {
+	for _, s := range rt.list() {
+		if r := s.current(); r != nil && !s.trial && slices.Contains(r.mapped, id) {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
 }

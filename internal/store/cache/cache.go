@@ -89,6 +89,7 @@ type Cache struct {
 	damage     damage
 	distance   distance
 	runs       runs
+	otherCopy  atomic.Pointer[OtherCopy]
 
 	storeSlots, prefetchSlots, wideSlots, decodeSlots chan struct{}
 
@@ -199,8 +200,11 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	}
 	if ref = c.located(ref); ref.Pack.IsScratch() {
 		data, err := c.readScratch(ref)
-		if ref = c.located(ref); err == nil || ref.Pack.IsScratch() { // else it was spilled just now
-			return data, err
+		if err == nil {
+			return data, nil
+		}
+		if ref = c.elsewhere(ctx, ref); ref.Pack.IsScratch() {
+			return nil, err
 		}
 	}
 	c.needed.add(ref)

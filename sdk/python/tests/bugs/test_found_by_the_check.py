@@ -34,9 +34,7 @@ def test_a_repeated_rollback_hides_no_later_loss(cluster):
     expect("repeated after a loss", roll_back(), "generation 2")
 
 
-@pytest.mark.parametrize(
-    "parked", [False, pytest.param(True, marks=pytest.mark.bug("WO-7", "with its scratch damaged: Corrupt"))]
-)
+@pytest.mark.parametrize("parked", [False, True])
 def test_damaged_scratch_fails_no_snapshot_of_memory_that_is_in_the_store(cluster, parked):
     yard = cluster.start(patience=10)
     box = keeper(yard, 32, 1)
