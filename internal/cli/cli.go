@@ -32,7 +32,7 @@ func AddCommands(root *cobra.Command) {
 	AddGroup(root, "Snapshots and images",
 		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), imageCommand())
 	AddGroup(root, "Operating a cluster",
-		statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), parkCommand(), evictCommand())
+		statusCommand(), gcCommand(), fsckCommand(), drainCommand(), forgetCommand(), raiseLevelCommand(), parkCommand(), evictCommand())
 }
 
 // AddGroup adds commands that the help lists under one title, in this order.
@@ -122,7 +122,7 @@ func define(cmd *cobra.Command, run func(ctx context.Context, s *session, args [
 		cmd.SilenceUsage = true
 		s.in, s.out, s.err = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		started, told := time.Now(), make(chan struct{}, 1)
-		s.Client, err = client.FromEnv(client.WithPatience(patience), client.WithRetryHook(func(err error) {
+		s.Client, err = client.FromEnv(client.WithPatience(patience), client.WithWarnings(s.warn), client.WithRetryHook(func(err error) {
 			if time.Since(started) < time.Second {
 				return
 			}

@@ -130,20 +130,19 @@ type Sandbox struct {
 	Destroyed   bool                   `protobuf:"varint,14,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
 	Saved       *api.Saved             `protobuf:"bytes,15,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Running is the root's packs, so it is not stored again.
-	RunsOnRoot         bool     `protobuf:"varint,16,opt,name=runs_on_root,json=runsOnRoot,proto3" json:"runs_on_root,omitempty"`
-	Running            []byte   `protobuf:"bytes,17,opt,name=running,proto3" json:"running,omitempty"`
-	LastKey            string   `protobuf:"bytes,18,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	Displaced          bool     `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
-	PauseKey           string   `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
-	ResumeKey          string   `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	OnHold             bool     `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
-	IdleKeys           []string `protobuf:"bytes,71,rep,name=idle_keys,json=idleKeys,proto3" json:"idle_keys,omitempty"`
-	AcceptedGeneration uint64   `protobuf:"varint,81,opt,name=accepted_generation,json=acceptedGeneration,proto3" json:"accepted_generation,omitempty"`
-	Starting           bool     `protobuf:"varint,72,opt,name=starting,proto3" json:"starting,omitempty"`
-	OpenFileBytes      uint64   `protobuf:"varint,73,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
-	FromBackup         bool     `protobuf:"varint,74,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	RunsOnRoot    bool     `protobuf:"varint,16,opt,name=runs_on_root,json=runsOnRoot,proto3" json:"runs_on_root,omitempty"`
+	Running       []byte   `protobuf:"bytes,17,opt,name=running,proto3" json:"running,omitempty"`
+	LastKey       string   `protobuf:"bytes,18,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	Displaced     bool     `protobuf:"varint,19,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	PauseKey      string   `protobuf:"bytes,20,opt,name=pause_key,json=pauseKey,proto3" json:"pause_key,omitempty"`
+	ResumeKey     string   `protobuf:"bytes,21,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	OnHold        bool     `protobuf:"varint,30,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	IdleKeys      []string `protobuf:"bytes,71,rep,name=idle_keys,json=idleKeys,proto3" json:"idle_keys,omitempty"`
+	Starting      bool     `protobuf:"varint,72,opt,name=starting,proto3" json:"starting,omitempty"`
+	OpenFileBytes uint64   `protobuf:"varint,73,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
+	FromBackup    bool     `protobuf:"varint,74,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sandbox) Reset() {
@@ -335,13 +334,6 @@ func (x *Sandbox) GetIdleKeys() []string {
 		return x.IdleKeys
 	}
 	return nil
-}
-
-func (x *Sandbox) GetAcceptedGeneration() uint64 {
-	if x != nil {
-		return x.AcceptedGeneration
-	}
-	return 0
 }
 
 func (x *Sandbox) GetStarting() bool {
@@ -641,15 +633,17 @@ func (x *Pending) GetAborted() bool {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	TermNs        int64                  `protobuf:"varint,4,opt,name=term_ns,json=termNs,proto3" json:"term_ns,omitempty"`
-	Cores         uint32                 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
-	Class         string                 `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
-	Dead          bool                   `protobuf:"varint,7,opt,name=dead,proto3" json:"dead,omitempty"`
-	Version       string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role    string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	TermNs  int64                  `protobuf:"varint,4,opt,name=term_ns,json=termNs,proto3" json:"term_ns,omitempty"`
+	Cores   uint32                 `protobuf:"varint,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	Class   string                 `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
+	Dead    bool                   `protobuf:"varint,7,opt,name=dead,proto3" json:"dead,omitempty"`
+	Version string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest level that its build knows. Level 1 leaves it out.
+	Level         uint32 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,10 +734,19 @@ func (x *Member) GetVersion() string {
 	return ""
 }
 
+func (x *Member) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type Lane struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Used          int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint64                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Used  int64                  `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	// As in Member.
+	Level         uint32 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +791,13 @@ func (x *Lane) GetBatch() uint64 {
 func (x *Lane) GetUsed() int64 {
 	if x != nil {
 		return x.Used
+	}
+	return 0
+}
+
+func (x *Lane) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -969,7 +979,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xb2\a\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\x87\a\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -998,15 +1008,14 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\n" +
 	"resume_key\x18\x15 \x01(\tR\tresumeKey\x12\x17\n" +
 	"\aon_hold\x18\x1e \x01(\bR\x06onHold\x12\x1b\n" +
-	"\tidle_keys\x18G \x03(\tR\bidleKeys\x12/\n" +
-	"\x13accepted_generation\x18Q \x01(\x04R\x12acceptedGeneration\x12\x1a\n" +
+	"\tidle_keys\x18G \x03(\tR\bidleKeys\x12\x1a\n" +
 	"\bstarting\x18H \x01(\bR\bstarting\x12&\n" +
 	"\x0fopen_file_bytes\x18I \x01(\x04R\ropenFileBytes\x12\x1f\n" +
 	"\vfrom_backup\x18J \x01(\bR\n" +
 	"fromBackup\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\bQ\x10R\"\xc8\x03\n" +
 	"\bSnapshot\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -1033,7 +1042,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"Q\n" +
 	"\aPending\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xbd\x01\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xd3\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1042,10 +1051,12 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x05cores\x18\x05 \x01(\rR\x05cores\x12\x14\n" +
 	"\x05class\x18\x06 \x01(\tR\x05class\x12\x12\n" +
 	"\x04dead\x18\a \x01(\bR\x04dead\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"0\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x12\x14\n" +
+	"\x05level\x18( \x01(\rR\x05level\"F\n" +
 	"\x04Lane\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\x04R\x05batch\x12\x12\n" +
-	"\x04used\x18\x02 \x01(\x03R\x04used\"?\n" +
+	"\x04used\x18\x02 \x01(\x03R\x04used\x12\x14\n" +
+	"\x05level\x18( \x01(\rR\x05level\"?\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
 	"\fetcd_cluster\x18\x02 \x01(\x04R\vetcdCluster\"[\n" +
