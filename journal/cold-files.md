@@ -54,7 +54,7 @@ long as its siblings'. It would also have fetched the packages of every `breadth
 
 ## Costs, and what is left
 - A usual file stays usual in all descendants, up to 512 directories, and one trigger can load 64 MiB that nobody then reads. Three evicted files have all of their kind loaded again.
-- Files over 1 MiB are never usual. Nor is a repository that the parent only wrote, so the first `grep` still makes about 20 reads.
+- Files over 1 MiB are usual only for [a distant store](distant-store.md). Never usual is a repository that the parent only wrote, so the first `grep` still makes about 20 reads.
 - Absent names cannot be cached ahead: 28 for a first `git status`, 30 for the tests, 24 for a fork and its answer. Looking up those that other trees lacked would hide them. Not built.
 - The storm's *needed* bytes now include the guess, so that gate's ratio is kinder than it was, for the same bytes read. **`breadth` was not run again for this entry.**
 - The daemon keeps up to 256,000 files' last use. One busy sandbox can push the others' out, which costs their children time. Without fanotify a host warns, and learns only from misses. We have seen it only on Linux 7.3.

@@ -194,7 +194,7 @@ func (s *Sandbox) wasRandom(ctx context.Context, blob snapshot.Blob, cluster []s
 	return size < leastCluster && s.dataBytes(ctx, blob, from, to-from) == to-from
 }
 
-// usualFiles returns the small files that the sandbox and its relatives read. The caller holds the whole gate.
+// usualFiles returns the files that the sandbox and its relatives read. The caller holds the whole gate.
 func (s *Sandbox) usualFiles(ctx context.Context) snapshot.FileSet {
 	ctx, cancel := context.WithTimeout(ctx, hintTimeout)
 	defer cancel()

@@ -11,7 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// A tree's usual files are the small ones that its snapshot says were read before, and those that have been read here.
+// A tree's usual files are those that its snapshot says were read before, and those that have been read here.
 // None is fetched until one thread has missed usualAfter of them beneath the same top directory. Then
 // all of those there are. So a sandbox that only runs a shell pays nothing, and nor does a family that reads a file each.
 const usualAfter = 3
@@ -75,7 +75,7 @@ func (f *fill) addUsual(a *attachment, prefix, first string) {
 // maxSurveyed bounds the files and directories that are looked at with fs.mu held.
 const maxSurveyed = 32 << 10
 
-// readLocked returns the small files that a has shown and that anybody has read, so that relatives learn from each other.
+// readLocked returns the usual files that a has shown and that anybody has read, so that relatives learn from each other.
 func (a *attachment) readLocked() snapshot.FileSet {
 	set, left := snapshot.FileSet{}, maxSurveyed
 	for l, d := range a.listings {
@@ -162,7 +162,7 @@ func (c *controller) Usual(target Target, files *snapshot.FileSet) error {
 	return nil
 }
 
-// Usual returns the small files of a tree that were expected, or have been read by anybody.
+// Usual returns the files of a tree that were expected, or have been read by anybody.
 func (a *Attachment) Usual(ctx context.Context) (snapshot.FileSet, error) {
 	files := new(snapshot.FileSet)
 	if err := a.client.call(ctx, "Control.Usual", a.share.target, files); err != nil {
