@@ -64,7 +64,7 @@ func (s *session) fork(ctx context.Context, id string, n int, o client.Options) 
 }
 
 func rollbackCommand() *cobra.Command {
-	return define(&cobra.Command{
+	cmd := &cobra.Command{
 		Use: "rollback ID SNAPSHOT", Short: "Replace a sandbox's state with a snapshot's",
 		Args: cobra.ExactArgs(2),
 		ValidArgsFunction: func(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
@@ -73,9 +73,16 @@ func rollbackCommand() *cobra.Command {
 			}
 			return complete(snapshotIDs)(cmd, args, prefix)
 		},
-	}, func(ctx context.Context, s *session, args []string) error {
+	}
+	// Off by default: RollbackRequest.force in api/yard.proto says why.
+	force := cmd.Flags().Bool("force", false, "give up its state even if the snapshot does not restore, so as to resume with that snapshot's files only")
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		box := s.Sandbox(args[0])
-		if err := box.Rollback(ctx, s.Snapshot(args[1])); err != nil {
+		rollback := box.Rollback
+		if *force {
+			rollback = box.ForceRollback
+		}
+		if err := rollback(ctx, s.Snapshot(args[1])); err != nil {
 			return err
 		}
 		return s.print(started(box))
@@ -83,6 +90,19 @@ func rollbackCommand() *cobra.Command {
 }
 
 var changeMarks = map[api.Change_Kind]string{api.Change_ADDED: "A", api.Change_REMOVED: "D", api.Change_MODIFIED: "M"}
+
+// checkNotReplaced fails if an image is newer than what was made from it. Nothing keeps the one that had its name.
+func (s *session) checkNotReplaced(ctx context.Context, name string, box *api.Sandbox, snap *api.Snapshot) error {
+	if snap != nil {
+		box, _ = s.Sandbox(snap.Sandbox).Get(ctx) // it may be gone
+	}
+	made, digest := cmp.Or(box.GetCreated(), snap.GetCreated()), box.GetSaved().GetDigest()
+	now, err := client.Call(ctx, s.Client, s.Yard.GetImage, &api.GetRequest{Id: name})
+	if err == nil && now.Digest != digest && now.Created.AsTime().After(made.AsTime()) {
+		return api.Errorf(api.NotFound, "the image that it came from is gone, as %s has been made again since; name both sides", name)
+	}
+	return nil
+}
 
 func diffCommand() *cobra.Command {
 	return define(&cobra.Command{
@@ -97,6 +117,9 @@ func diffCommand() *cobra.Command {
 				return err
 			}
 			origin := cmp.Or(found.sandbox.GetParent(), found.snapshot.GetParent(), found.sandbox.GetSpec().GetImage(), found.snapshot.GetSpec().GetImage())
+			if err := s.checkNotReplaced(ctx, origin, found.sandbox, found.snapshot); err != nil {
+				return err
+			}
 			ids = []string{origin, ids[0]}
 		}
 		for i, id := range ids {

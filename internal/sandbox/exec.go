@@ -120,7 +120,12 @@ func (s *Sandbox) withCommand(ctx context.Context, id string, f func(context.Con
 // spawn does not heed the caller's context: a command has started or it has not.
 func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	entry := s.beginLogEntry(req)
-	defer func() { s.commands.logFailedStart(entry, err) }()
+	defer func() {
+		if err != nil { // a disk that has lost a write can fail it in any way
+			err = cmp.Or(s.checkDisk(), err)
+		}
+		s.commands.logFailedStart(entry, err)
+	}()
 	if err := s.commands.checkRoom(); err != nil {
 		return err
 	}
@@ -128,6 +133,11 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 	program, err := s.describe(req)
 	if err != nil {
 		return err
+	}
+	if req.RemoveIpc {
+		if err := r.jail.RemoveIPC(); err != nil {
+			return err
+		}
 	}
 	shown := req.Argv
 	if req.Script != "" {
@@ -141,7 +151,7 @@ func (s *Sandbox) spawn(r *run, id string, req *api.ExecRequest) (err error) {
 		Stdout:    &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
 	t.mu.Lock()
-	c.oomKills = t.kills()
+	c.oomKills, c.refusedForks = t.kills(), t.forks.refused
 	t.mu.Unlock()
 	var theirs []int
 	if req.Pty != nil {
@@ -205,6 +215,8 @@ func (s *Sandbox) spawnError(r *run, name, dir string, err error) error {
 	case failed.What == jail.StepFork && failed.Errno == unix.EAGAIN && r.jail.Cgroup().Threads() >= uint64(s.limits.Processes)/2:
 		// Far below its own limit it has met the host's, and is refused.
 		return api.Errorf(api.LimitExceeded, "the sandbox has as many processes as it may")
+	case isAny(err, unix.EIO, unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE):
+		return api.Errorf(api.Unavailable, "cannot run %s, as its host could not read a file: %v", name, failed.Errno)
 	case failed.What == jail.StepChdir:
 		return api.Errorf(api.Invalid, "cannot work in %s: %v", dir, failed.Errno)
 	case failed.What == jail.StepExec && failed.Errno != unix.ENOMEM, failed.Errno == unix.E2BIG:
@@ -225,7 +237,7 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	if err != nil {
 		return jail.Command{}, err
 	}
-	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name}
+	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name, "HOSTNAME": jail.Hostname}
 	if req.Pty != nil {
 		env["TERM"] = "xterm-256color"
 	}
@@ -237,6 +249,9 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		program.Env = append(program.Env, name+"="+env[name])
+	}
+	if req.KeepPath {
+		program.Argv = keepingPath(req.Argv, env["PATH"])
 	}
 	switch {
 	case req.Script != "":
@@ -325,6 +340,15 @@ func resize(terminal *os.File, size *api.Window) (err error) {
 	return cmp.Or(closed, err)
 }
 
+// gathersLines is false for a terminal that passes each key on at once.
+func gathersLines(terminal *os.File) bool {
+	var modes *unix.Termios
+	if terminal != nil {
+		_ = control(terminal, func(fd uintptr) { modes, _ = unix.IoctlGetTermios(int(fd), unix.TCGETS) }) // a closed one gathers none
+	}
+	return modes != nil && modes.Lflag&unix.ICANON != 0
+}
+
 // Input queues bytes for a command's standard input, and waits if much is queued already.
 // Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
@@ -353,13 +377,14 @@ func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 			}
 			c.pending.Append(req.Data)
 			if len(req.Data) > 0 {
-				c.midLine = req.Data[len(req.Data)-1] >= ' '
+				last := req.Data[len(req.Data)-1]
+				c.Stdin.MidLine = c.Info.Pty && (last >= ' ' || last == '\t') && gathersLines(c.input)
 			}
 			if req.Close && c.Info.Pty && !c.Stdin.Closing {
-				if c.pending.Append([]byte{endOfFile}); c.midLine {
+				if c.pending.Append([]byte{endOfFile}); c.Stdin.MidLine {
 					c.pending.Append([]byte{endOfFile})
 				}
-				c.midLine = false
+				c.Stdin.MidLine = false
 			} else if req.Close {
 				c.Stdin.Closing = true
 			}

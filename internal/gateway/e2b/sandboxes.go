@@ -242,22 +242,14 @@ func errLost(id string) error {
 // afterALoss follows the message of one.
 const afterALoss = ". To E2B's clients it is gone for good; `forkyard resume ID` and then `forkyard fork ID` give what was saved a new id"
 
-// ended reports whether a sandbox no longer exists as far as E2B is concerned.
-func ended(box *api.Sandbox) bool {
-	expired := box.State == api.Sandbox_LIVE && box.Expires != nil && box.Expires.AsTime().Before(time.Now())
-	return isLost(box) || expired && !box.Spec.GetPauseOnExpiry()
-}
-
-// find reads a sandbox that has not ended.
-func (h *Handler) find(ctx context.Context, id string) (*api.Sandbox, error) {
+// findAtOnce is find for a call that may save a sandbox that is overdue.
+func (h *Handler) findAtOnce(ctx context.Context, id string) (*api.Sandbox, error) {
 	box, err := h.yard.Sandbox(id).Get(ctx)
 	switch {
 	case err != nil:
 		return nil, err
 	case isLost(box):
 		return nil, errLost(id)
-	case ended(box):
-		return nil, api.Errorf(api.NotFound, "sandbox %s has reached its timeout", id)
 	}
 	return box, nil
 }
@@ -267,7 +259,7 @@ func (h *Handler) open(r *http.Request, body any) (*api.Sandbox, *client.Sandbox
 	if err := decode(r, body); err != nil {
 		return nil, nil, err
 	}
-	box, err := h.find(r.Context(), r.PathValue("id"))
+	box, err := h.findAtOnce(r.Context(), r.PathValue("id"))
 	return box, h.sandbox(box.GetId()), err
 }
 

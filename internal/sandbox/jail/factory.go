@@ -57,7 +57,9 @@ type Factory struct {
 	zygote    *control
 	zygotePID int
 	machines  *machines // on the zygote's stage
-	closed    bool
+	// locksCores says that the zygote keeps the host's helper from its jails' core files.
+	locksCores bool
+	closed     bool
 
 	ready   chan *Jail
 	wanted  chan struct{} // one token for each jail that the pool lacks
@@ -127,9 +129,14 @@ func (f *Factory) liveZygote(ctx context.Context) (*control, *machines, error) {
 			slog.Warn("the zygote has died; starting another")
 			f.dismissZygoteLocked()
 		default:
-			return f.zygote, f.machines, nil
+			if f.locksCores || !hostTakesCores() {
+				return f.zygote, f.machines, nil
+			}
+			slog.Info("core_pattern now names a helper; starting a zygote that keeps sandboxes from it")
+			f.dismissZygoteLocked()
 		}
 	}
+	f.locksCores = hostTakesCores()
 	err := f.startZygote()
 	if err == nil {
 		err = f.prepareZygote(ctx, f.notify)
@@ -159,7 +166,7 @@ func (f *Factory) startZygote() error {
 	}
 	defer closeAll(program)
 	// A signalfd reports the signals of whoever reads it, so all inits share one.
-	signals, err := unix.Signalfd(-1, &unix.Sigset_t{Val: [16]uint64{1 << (unix.SIGCHLD - 1)}}, unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
+	signals, err := unix.Signalfd(-1, &unix.Sigset_t{Val: [16]uint64{initSignals}}, unix.SFD_NONBLOCK|unix.SFD_CLOEXEC)
 	if err != nil {
 		return err
 	}
@@ -184,7 +191,7 @@ func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
 	for signal := 1; signal <= 64; signal++ {
 		t.call("reset signal", unix.SYS_RT_SIGACTION, signal, defaultAction, 0, 8).tolerate(unix.EINVAL)
 	}
-	t.call("block SIGCHLD", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(1<<(int(unix.SIGCHLD)-1)), 0, 8)
+	t.call("block signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(initSignals), 0, 8)
 	t.call("umask", unix.SYS_UMASK, 0)
 	t.setSlice(0)
 	t.call("set name", unix.SYS_PRCTL, unix.PR_SET_NAME, "init")
@@ -272,10 +279,13 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 	select {
 	case j := <-f.ready:
 		f.wanted <- struct{}{}
-		return j, nil
+		if j.locksCores || !hostTakesCores() {
+			return j, nil
+		}
+		go j.Close()
 	default:
-		return f.build(ctx, nil)
 	}
+	return f.build(ctx, nil)
 }
 
 // build makes a jail that lacks only its disk, limits and clocks.
@@ -392,6 +402,7 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 	args := t.words(flags, 0, 0, 0, int(unix.SIGCHLD), 0, 0, 0, 0, 0, group)
 	t.fork("fork init", unix.SYS_CLONE3, args, len(args))
 	t.call("take control socket", unix.SYS_DUP3, socket, controlFD, unix.O_CLOEXEC)
+	j.locksCores = hostTakesCores() // first, so that the zygote does if this says so
 	zygote, machines, err := f.liveZygote(ctx)
 	if err != nil {
 		return err

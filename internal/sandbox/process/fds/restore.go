@@ -50,6 +50,7 @@ type Restorer struct {
 	slaves []int          // by terminal
 	last   []func()       // for Finish
 
+	attached         attachment // the latest
 	originals        map[originalKey]*Original
 	sharingListeners map[uint16]int // slots of those with SO_REUSEPORT, by port
 }
@@ -83,6 +84,7 @@ func (r *Restorer) Begin(init Task) error {
 		return r.err
 	}
 	r.fillMemoryDir()
+	r.restoreDev()
 	r.openPaths()
 	r.openGhosts()
 	if err = r.flush(); errors.Is(err, unix.ENOSPC) {
@@ -307,7 +309,7 @@ func (r *Restorer) borrow(slot int, f func(fd int) error) {
 }
 
 // slotPath is a path, in the sandbox, that leads to the file in a slot.
-func slotPath(slot int) string { return "/proc/self/fd/" + strconv.Itoa(slot) }
+func slotPath(slot int) string { return "/proc/thread-self/fd/" + strconv.Itoa(slot) } // init's /proc/self/fd is covered
 
 // setFlags sets the status flags. Until here, descriptions do not block, so that filling them cannot hang.
 func (r *Restorer) setFlags() {

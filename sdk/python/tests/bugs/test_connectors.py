@@ -45,9 +45,7 @@ def test_a_built_image_gets_its_hosts_and_its_resolver(yard, tmp_path, step):
 
 
 @pytest.mark.known
-@pytest.mark.parametrize(
-    "name", ["harbor-" + "0" * 32, pytest.param("jar", marks=pytest.mark.bug("WK-5", "/app.jar is a: directory"))]
-)
+@pytest.mark.parametrize("name", ["harbor-" + "0" * 32, "jar"])
 def test_a_wildcard_that_matches_one_file_copies_a_file_through_e2b(yard, tmp_path, name):
     (tmp_path / "app-1.0.jar").write_text("jar")
 
@@ -70,7 +68,6 @@ def test_a_copy_to_a_dot_makes_a_directory_through_e2b(yard, tmp_path):
     expect("the copies", verdict(yard.create(name).exec, "cat /a/req.txt /b/req.txt"), "texttext")
 
 
-@pytest.mark.bug("WK-5", "its owner: root")
 def test_a_file_that_is_written_through_e2b_belongs_to_the_user(yard):
     sandbox = e2b.Sandbox.create()
     sandbox.commands.run("touch /opt/old", user="root")
@@ -83,14 +80,15 @@ def test_a_file_that_is_written_through_e2b_belongs_to_the_user(yard):
     expect("its owner", owner("/opt/old"), "user")
 
 
-@pytest.mark.bug("WK-5", "the name: NotFound")
 def test_deleting_an_older_e2b_snapshot_leaves_the_newer_ones_name(yard):
     sandbox = e2b.Sandbox.create()
     sandbox.pause()
-    older, _ = (sandbox.create_snapshot(name="twice") for _ in range(2))
+    older, newer = (sandbox.create_snapshot(name="twice") for _ in range(2))
     control(outcome(yard.create, "twice"), "done")
     e2b.Sandbox.delete_snapshot(older.snapshot_id)
     expect("the name", outcome(yard.create, "twice"), "done")
+    e2b.Sandbox.delete_snapshot(newer.snapshot_id)
+    expect("once both are gone", outcome(yard.create, "twice").partition(":")[0], "NotFound")
 
 
 def test_cp_changes_no_target_of_a_link_that_is_not_utf8(yard, tmp_path):
@@ -140,7 +138,6 @@ def docker_archive(path, config):
     path.write_bytes(tar_of({"layer.tar": layer, "config.json": config.encode(), "manifest.json": manifest.encode()}))
 
 
-@pytest.mark.bug("WK-6", "its volume: NotFound")
 def test_an_imported_image_has_the_directories_of_its_volumes(yard, tmp_path):
     docker_archive(tmp_path / "image.tar", {"WorkingDir": "/work", "Volumes": {"/data": {}}})
     subprocess.run([BINARY, "image", "import", tmp_path / "image.tar", "it"], check=True)
@@ -149,7 +146,6 @@ def test_an_imported_image_has_the_directories_of_its_volumes(yard, tmp_path):
     expect("its volume", outcome(box.stat, "/data"), "done")
 
 
-@pytest.mark.bug("WK-6", "their owners: user root")
 def test_an_uploaded_link_belongs_to_the_default_user(yard, tmp_path):
     (tmp_path / "file").touch()
     (tmp_path / "link").symlink_to("file")
@@ -164,10 +160,10 @@ def test_a_copy_that_a_fault_has_interrupted_is_made_again(cluster, tmp_path, st
     yard = cluster.start()
     sh('cd "$1"; echo text >file; tar -cf x.tar file', tmp_path)
     (tmp_path / "Dockerfile").write_text(f"""FROM base
-RUN printf '#!/bin/sh\\ntouch /began; sleep 3; exec /bin/tar "$@"' >/usr/local/bin/tar; chmod +x /usr/local/bin/tar
+RUN printf '#!/bin/sh\\n[ -e /d ] || exit; touch /began; sleep 3' >/usr/bin/ipcs
 {step} x.tar /d/""")
     build = background(cluster.cli, "image", "build", tmp_path, "-t", "it")
-    until(lambda: any(outcome(yard.sandbox(b.id).stat, "/began") == "done" for b in yard.sandboxes()), "its tar")
+    until(lambda: any(outcome(yard.sandbox(b.id).stat, "/began") == "done" for b in yard.sandboxes()), "its step's end")
     with stopped(cluster.part("host0", "daemon")):
         time.sleep(2)
     log = build.result().stderr
