@@ -47,7 +47,7 @@ func (rt *Runtime) admitTrial(ctx context.Context, need trialRoom, p purpose) (d
 		most, reserve := rt.trialMemory(0)
 		claimed := rt.trialBytes.Load()
 		if claimed+need.memory <= most && rt.trialBytes.CompareAndSwap(claimed, claimed+need.memory) {
-			reserved = claimed+need.memory <= reserve
+			reserved = need.memory > 0 && claimed+need.memory <= reserve // a rollback does not know its need
 			break
 		}
 		if ctx.Err() != nil || time.Since(began) > trialQueue || claimed == 0 && need.memory > most {
