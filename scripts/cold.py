@@ -1,6 +1,7 @@
-"""Times ordinary commands in a fork on a cold host, and counts their reads of the store. It prints a line of JSON for each.
+"""Times ordinary commands in a fork on a cold host, and prints a line of JSON for each.
 
-Its arguments are a directory that has pandas and sympy, and the address of scripts/distant. It needs a cluster to itself.
+Its arguments are a directory that has pandas and sympy, and the address of scripts/distant, which counts every
+role's reads of the store. It needs a cluster to itself.
 """
 
 import json
@@ -43,7 +44,8 @@ def main(packages: str, proxy: str) -> None:
         for case, (before, command) in CASES.items():
             with yard.create("base") as parent:
                 parent.upload(archive.name, "/root/packages.tar")
-                timed(parent, f"cd /root && mkdir packages && tar -xf packages.tar -C packages && rm packages.tar && {before}")
+                timed(parent, "cd /root && mkdir packages && tar -xf packages.tar -C packages && rm packages.tar")
+                timed(parent, before)
                 snapshot = parent.snapshot()
             subprocess.run(["forkyard", "evict"], check=True, stdout=subprocess.DEVNULL)
             with snapshot.fork(1)[0] as child:
@@ -51,8 +53,8 @@ def main(packages: str, proxy: str) -> None:
                 cold, warm = timed(child, command), timed(child, command)
                 after = reads(proxy)
             snapshot.delete()
-            line = {"case": case, "cold_s": cold, "warm_s": warm, "gets": after[0] - count, "mib": (after[1] - size) >> 20}
-            print(json.dumps(line), flush=True)
+            gets, mib = after[0] - count, (after[1] - size) >> 20
+            print(json.dumps({"case": case, "cold_s": cold, "warm_s": warm, "gets": gets, "mib": mib}), flush=True)
 
 
 if __name__ == "__main__":
