@@ -337,7 +337,9 @@ type Failure struct {
 	// With INTERRUPTED: the failure that the command would have had otherwise, if any.
 	Otherwise *Failure `protobuf:"bytes,21,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
 	// With UNAVAILABLE: the sandbox is paused with `hold`. Retry for as long as it takes.
-	OnHold        bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	OnHold bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
+	// With UNAVAILABLE: a program of the sandbox is in the way, so the wait is no fault of the cluster.
+	Own           bool `protobuf:"varint,50,opt,name=own,proto3" json:"own,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *Failure) GetOtherwise() *Failure {
 func (x *Failure) GetOnHold() bool {
 	if x != nil {
 		return x.OnHold
+	}
+	return false
+}
+
+func (x *Failure) GetOwn() bool {
+	if x != nil {
+		return x.Own
 	}
 	return false
 }
@@ -4749,16 +4758,18 @@ type Stalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its host could not reach etcd, and froze its sandboxes.
 	FenceUs int64 `protobuf:"varint,1,opt,name=fence_us,json=fenceUs,proto3" json:"fence_us,omitempty"`
-	// Its sandbox waited for a store that did not answer, or was slow.
+	// Its sandbox waited for data from the store.
 	StoreUs int64 `protobuf:"varint,2,opt,name=store_us,json=storeUs,proto3" json:"store_us,omitempty"`
-	// Its host stood still, or held its sandbox for what others did.
+	// Its host stood still, was slow to serve its sandbox, or held that for what others did.
 	HostUs int64 `protobuf:"varint,3,opt,name=host_us,json=hostUs,proto3" json:"host_us,omitempty"`
 	// It waited for its turn.
 	QueueUs int64 `protobuf:"varint,4,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`
 	// Its sandbox was being captured, or was paused.
 	PauseUs int64 `protobuf:"varint,5,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
-	// Its sandbox was held for what it did itself.
+	// Its sandbox was held for what it did itself, or a program there kept it from starting.
 	OwnUs int64 `protobuf:"varint,6,opt,name=own_us,json=ownUs,proto3" json:"own_us,omitempty"`
+	// Its threads waited for cores, while it had fewer than its cpus.
+	CpuUs int64 `protobuf:"varint,50,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// A fault may have changed its result, or that of a background job which it reports, and why. See docs/promises.md.
 	Interrupted   bool   `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -4834,6 +4845,13 @@ func (x *Stalled) GetPauseUs() int64 {
 func (x *Stalled) GetOwnUs() int64 {
 	if x != nil {
 		return x.OwnUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetCpuUs() int64 {
+	if x != nil {
+		return x.CpuUs
 	}
 	return 0
 }
@@ -5293,7 +5311,7 @@ type ReadFileRequest struct {
 	// last of them. If the file now has others there, the call is Interrupted.
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Checksum uint32 `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// Send it even if a background job that a fault has harmed may have written it. Off, as that may be a wrong result. Turn
+	// Send it even if a fault has harmed a background job, and no command has reported that. Off, as that may be a wrong result. Turn
 	// it on if nothing is scored. Nothing was measured. See journal/bug-background-time.md.
 	AcceptInterrupted bool `protobuf:"varint,7,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
 	// In place of a path that is not UTF-8.
@@ -5670,8 +5688,10 @@ func (x *WriteArchiveRequest) GetLinks() WriteArchiveRequest_Links {
 type PathRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Path   string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	User   string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// For Stat, ListDir and ReadArchive, as in ReadFileRequest.
+	AcceptInterrupted bool   `protobuf:"varint,50,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
+	Path              string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	User              string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
 	// In place of a path that is not UTF-8.
 	RawPath       []byte `protobuf:"bytes,60,opt,name=raw_path,json=rawPath,proto3" json:"raw_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5713,6 +5733,13 @@ func (x *PathRequest) GetTarget() *Target {
 		return x.Target
 	}
 	return nil
+}
+
+func (x *PathRequest) GetAcceptInterrupted() bool {
+	if x != nil {
+		return x.AcceptInterrupted
+	}
+	return false
 }
 
 func (x *PathRequest) GetPath() string {
@@ -6165,7 +6192,7 @@ var File_api_yard_proto protoreflect.FileDescriptor
 const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/yard.proto\x12\vforkyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xc9\x04\n" +
+	"\x05Empty\"\xdb\x04\n" +
 	"\aFailure\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.forkyard.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
@@ -6174,7 +6201,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05saved\x18\x04 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12%\n" +
 	"\x04exit\x18\x14 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x122\n" +
 	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\x12\x17\n" +
-	"\aon_hold\x18\x16 \x01(\bR\x06onHold\"\x9a\x02\n" +
+	"\aon_hold\x18\x16 \x01(\bR\x06onHold\x12\x10\n" +
+	"\x03own\x182 \x01(\bR\x03own\"\x9a\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\x0f\n" +
@@ -6609,14 +6637,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\vstdout_size\x18\b \x01(\x04R\n" +
 	"stdoutSize\x12\x1f\n" +
 	"\vstderr_size\x18\t \x01(\x04R\n" +
-	"stderrSize\"\xdf\x01\n" +
+	"stderrSize\"\xf6\x01\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
 	"\ahost_us\x18\x03 \x01(\x03R\x06hostUs\x12\x19\n" +
 	"\bqueue_us\x18\x04 \x01(\x03R\aqueueUs\x12\x19\n" +
 	"\bpause_us\x18\x05 \x01(\x03R\apauseUs\x12\x15\n" +
-	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12 \n" +
+	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12\x15\n" +
+	"\x06cpu_us\x182 \x01(\x03R\x05cpuUs\x12 \n" +
 	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\"\xe3\x01\n" +
 	"\rAttachRequest\x12+\n" +
@@ -6697,9 +6726,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x11LINKS_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
 	"\x06FOLLOW\x10\x01\x12\v\n" +
-	"\aREPLACE\x10\x02\"}\n" +
+	"\aREPLACE\x10\x02\"\xac\x01\n" +
 	"\vPathRequest\x12+\n" +
-	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
+	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12-\n" +
+	"\x12accept_interrupted\x182 \x01(\bR\x11acceptInterrupted\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12\x19\n" +
 	"\braw_path\x18< \x01(\fR\arawPath\"\x90\x01\n" +

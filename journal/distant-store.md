@@ -23,7 +23,7 @@ A slow link is not distant either, as only reads of up to 16 KiB are timed. A wi
 Both go to the cache on the host's disk, eight packs at a time, and stop when that is short. They put nothing more into sandboxes' page cache; the packs' own pages are written out at once, so that they can be dropped.
 
 ## Each change by itself
-`scripts/performance.sh cold`: one host, Ceph in RAM behind 30 ms, 246 MB of pandas and sympy, a fork's first command. The image is cold too. Three runs; in each the four builds ran side by side on 8 cores apiece of an idle machine.
+`scripts/performance.sh cold`: two hosts, Ceph in RAM behind 30 ms, 246 MB of pandas and sympy, a fork's first command. The image is cold too, and is read through peers. Three runs; in each the four builds ran side by side on 8 cores apiece of an idle machine.
 Seconds, least to most, and then the median requests and MiB. Warm, the import takes 0.3 to 0.6 s.
 
 | | Before | Packs | Usual | Both |

@@ -47,7 +47,7 @@ type Options struct {
 	FilesOnly bool
 	// FromImage is set if the state is an image's.
 	FromImage bool
-	// Displaced is how long ago its host paused it, if no client has asked for that.
+	// Displaced is for how long it has been paused with no client having asked for that.
 	Displaced time.Duration
 
 	// trial has the start end in errRebuilt, just before the programs would run.
@@ -69,6 +69,8 @@ type Sandbox struct {
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
+	// topBitInodes is as in State.
+	topBitInodes bool
 	// rewound is by how many nanoseconds its restore has put its clocks back.
 	rewound atomic.Int64
 	// leftImage is when it or an ancestor was started from an image.
@@ -79,8 +81,9 @@ type Sandbox struct {
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
-	grown  ownGrowth
-	slowed slowSpell
+	grown   ownGrowth
+	reading reading
+	late    lateWork
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 	// booting is set while Start restores it.
@@ -182,6 +185,8 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	state, err := decodeState(manifest.State)
 	if opts.FilesOnly {
 		state, err = withoutProcesses(state), nil
+	} else if err == nil {
+		err = convertEarlier(state)
 	}
 	if err != nil {
 		return nil, err
@@ -197,6 +202,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
 	s.warnings, s.level = state.Warnings, rt.levelFor(state)
+	s.topBitInodes = state.TopBitInodes && len(state.Processes) > 0
 	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
 		s.limits.Processes = levelOneProcesses
 	}
@@ -204,6 +210,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
+	s.reading = reading{at: time.Now(), status: rt.health.Status()}
 	if !opts.Child {
 		chargePause(state.Commands)
 		interruptForWallClock(state.Commands, state.Agenda, time.Now())

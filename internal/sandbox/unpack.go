@@ -21,6 +21,9 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
+// coarseTick is how far a file's times may lag behind the wall clock.
+const coarseTick = 10 * time.Millisecond
+
 // An unpacker follows links by itself, since it matters whose they are, and has the kernel follow none. So a program
 // that plants one meanwhile can make the call fail, but cannot lead it elsewhere. See journal/copies.md.
 type unpacker struct {
@@ -314,7 +317,6 @@ func (u *unpacker) write(f *os.File, offset int64, h *tar.Header, content io.Rea
 	if err == nil {
 		err = u.describe(int(f.Fd()), h)
 	}
-	u.sandbox.commands.noteWrite(f, offset == 0)
 	return err
 }
 

@@ -171,7 +171,7 @@ class AsyncSandbox(Uncopied):
     async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
         """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted.
 
-        So it does, once, if a background job that a fault has harmed may have written them.
+        So it does, once for each path, if a fault has harmed a background job. So do `stat` and `listdir`.
         """
         data = bytearray()
         async for piece in self._read_pieces(path, offset, length):
@@ -316,12 +316,13 @@ class AsyncSandbox(Uncopied):
 
     @contextmanager
     def _counting_delay(self, method: str) -> Iterator[None]:
-        began = time.monotonic()
+        delays = self._transport.delays
+        began = time.monotonic() - (delays.own if delays else 0)
         try:
             yield
         finally:
-            if self._transport.delays and method in _PROMPT_CALLS:
-                self._transport.delays.waited_since(began)
+            if delays and method in _PROMPT_CALLS:
+                delays.waited_since(began + delays.own)
 
     @contextmanager
     def _noting_loss(self, target: Message) -> Iterator[None]:
@@ -388,6 +389,8 @@ class AsyncSnapshot(Uncopied):
         still_between_calls: bool | None = None,
         host: str | None = None,
         queue: float | None = None,
+        # Off by default: ForkRequest.or_files_only in api/yard.proto says why.
+        or_files_only: bool = False,
     ) -> AsyncGroup:
         """Starts n sandboxes from exactly this state: all of them or none.
 
@@ -395,6 +398,7 @@ class AsyncSnapshot(Uncopied):
         again. /dev/urandom, and programs that start later, differ.
 
         They inherit whatever is not given; `AsyncClient.create` describes the arguments.
+        With `or_files_only`, they start with the files alone if the processes cannot be restored.
         """
         spec = present(
             limits=limits(cpus, memory_mb, disk_mb, processes, cpu_weight, open_files),
@@ -402,7 +406,8 @@ class AsyncSnapshot(Uncopied):
             network=egress(network),
             stillBetweenCalls=still_between_calls,
         )
-        return await self._client._fork({"snapshot": self.id, "count": n}, spec, labels, ttl, host, queue)
+        source = present(snapshot=self.id, orFilesOnly=or_files_only or None) | {"count": n}
+        return await self._client._fork(source, spec, labels, ttl, host, queue)
 
     async def info(self) -> SnapshotInfo:
         """Reads the snapshot's record."""

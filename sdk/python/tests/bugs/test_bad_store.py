@@ -50,7 +50,6 @@ def test_a_store_that_refuses_writes_is_a_problem(cluster):
     until(lambda: "refuses" not in str(yard.status().problems), "the host to notice the cure", 30, 0.2)
 
 
-@pytest.mark.bug("UO-7", "before any save: no problem")
 def test_a_store_that_refuses_writes_is_a_problem_before_any_save(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
@@ -95,7 +94,6 @@ def test_damage_to_one_snapshot_fails_no_other_sandbox(cluster):
     expect("after damage to another snapshot", outcome(box.exec, ASK, timeout=60), "done")
 
 
-@pytest.mark.bug("BC-7", "the store gave bad replies", sometimes=True)
 def test_a_lost_pack_interrupts_no_neighbour(cluster):
     store = Endpoint({})
     yard = cluster.start("--store", url(store))

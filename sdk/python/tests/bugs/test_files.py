@@ -8,7 +8,7 @@ import pytest
 
 import forkyard
 
-from .rig import ASK, KEEPER, begin, control, expect, finish, outcome, same_after_a_fork, verdict
+from .rig import ASK, KEEPER, PYTHON, begin, control, expect, finish, outcome, same_after_a_fork, verdict
 
 known = pytest.mark.known
 
@@ -103,32 +103,25 @@ print(error_of(lambda: os.posix_spawn("/bin/true", ["true"], {}, file_actions=re
 
 
 @known
-@(known if MAY_RAISE_LIMITS else pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]"))
-def test_a_reader_at_its_hard_limit_survives_a_first_write(yard):
-    program = """midway()
+@pytest.mark.parametrize("limit", ["RLIMIT_NOFILE, (3, 3)", "RLIMIT_AS, (size, size)"], ids=["descriptors", "memory"])
+def test_a_reader_at_its_limit_survives_a_first_write(yard, limit):
+    """It sees the write, or the writer is told that there was none."""
+    program = f"""midway()
 with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
-writer = subprocess.Popen("read x; printf new 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
-resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
-writer.stdin.write(b"\\n"); writer.wait()
-print(view[:].decode())"""
-    same_after_a_fork(yard, OLD + program, "new")
-
-
-@known
-@pytest.mark.bug("KN-17", r"after a fork: \[exit 137\]")
-def test_a_reader_with_no_address_space_left_survives_a_first_write(yard):
-    program = """midway()
-with open("/data") as f: view = mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)
-writer = subprocess.Popen("read x; printf new 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
+writer = subprocess.Popen("read x; printf new 2>&1 1<>/data", shell=True, stdin=subprocess.PIPE, bufsize=0)
 size = int(open("/proc/self/statm").read().split()[0]) << 12
-resource.setrlimit(resource.RLIMIT_AS, (size, size))
+resource.setrlimit(resource.{limit})
 writer.stdin.write(b"\\n"); writer.wait()
 print(view[:].decode())"""
-    same_after_a_fork(yard, OLD + program, "new")
+    with yard.create("base") as box:
+        command = begin(box, OLD + program)
+        (child,) = box.snapshot().fork()
+        control(finish(box, command), "new")
+    denied = [] if MAY_RAISE_LIMITS and "NOFILE" in limit else ["/bin/sh: 1: cannot create /data: Text file busy\nold"]
+    expect("after a fork", finish(child, command), "new", *denied)
 
 
 @known
-@pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_thread_that_begins_a_first_write_with_another(yard):
     program = """for i in range(100):
     with open(f"/tmp/{i}", "wb") as f: f.write(os.urandom(256 << 10))
@@ -148,7 +141,6 @@ print("EINTR" if failed else "opened")"""
 
 
 @known
-@pytest.mark.bug("KN-6", "after a fork: EINTR", sometimes=True)
 def test_a_signal_fails_no_first_write_of_a_traced_thread(yard):
     program = """with open("/large", "wb") as f: f.write(os.urandom(200 << 20))
 midway()
@@ -160,7 +152,6 @@ print("EINTR" if status else "opened")"""
     same_after_a_fork(yard, program, "opened")
 
 
-@pytest.mark.bug("KN-18", "after a fork: no such queue")
 def test_old_and_new_processes_agree_on_ftok(yard):
     program = """libc.msgget(libc.ftok(b"/data", 1), 0o1600)
 midway()
@@ -169,7 +160,6 @@ print("no such queue" if subprocess.call(["python3", "-c", client]) else "found"
     same_after_a_fork(yard, OLD + program, "found")
 
 
-@pytest.mark.bug("KN-18", "after a fork: False")
 def test_an_inode_number_that_was_recorded_still_holds(yard):
     program = """number = lambda: subprocess.check_output(["stat", "-c", "%i", "/data"])
 before = number()
@@ -207,15 +197,14 @@ print(look() == before)"""
     same_after_a_fork(yard, program, "True")
 
 
-@pytest.mark.bug("KN-30", "after a fork: False")
+@pytest.mark.bug("KN-30", "it is there: False")
 def test_fdinfo_names_a_locked_file_as_stat_does(yard):
     program = """f = open("/lock", "w")
 fcntl.flock(f, fcntl.LOCK_EX)
-midway()
 s = os.fstat(f.fileno())
 name = f"{os.major(s.st_dev):02x}:{os.minor(s.st_dev):02x}:{s.st_ino} "
 print(name in open(f"/proc/self/fdinfo/{f.fileno()}").read())"""
-    same_after_a_fork(yard, program, "True")
+    expect("it is there", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "True")
 
 
 @pytest.mark.bug("KN-31", "after a fork: 1 EEXIST")
