@@ -11,7 +11,7 @@ every slow test, also once its bug was fixed: 200 Python tests and some 20 in Go
 | `go test ./...` with everything at once | Tried earlier ([flaky-tests.md](flaky-tests.md)): a load of 460, and a full disk. The product calls a starved machine a fault, so tests fail that are right. |
 | Share clusters between tests | Not built. Starting one costs 8 core-seconds, and most tests break theirs. |
 | A fixed plan of stages and cores in a shell script | Not built. It wastes the end of each stage, fits one size of machine, and cannot tell that a test is in no lane. |
-| **A pool of cores, from which lanes take theirs, longest first** | Built, as `test/lanes`. `taskset` sizes `GOMAXPROCS`, `-parallel` and each cluster to its lane. |
+| **A pool of cores, from which lanes take theirs, widest first** | Built, as `test/lanes`. Longest first left six cores idle for minutes, while a lane of eight waited for its turn. `taskset` sizes `GOMAXPROCS`, `-parallel` and each cluster to its lane. |
 
 Suites are cut into runs of neighbouring tests, by recorded times, as neighbours share a process and often a cluster. A wrong time costs only balance.
 The tests are found by parsing the files, and not by `go test -list`, which would run each `TestMain` and miss those behind an unknown build tag.

@@ -49,7 +49,8 @@ func (d durations) write(results []result) error {
 	return os.WriteFile(durationsFile, text, 0o644)
 }
 
-// cut shares each suite's tests out among its lanes, and returns the longest lanes first.
+// cut shares each suite's tests out among its lanes, and returns the widest lanes first, and of those the longest.
+// The narrow ones then fill what is left.
 func cut(tests []test, times durations) (lanes []*lane) {
 	for _, s := range suites {
 		own := slices.DeleteFunc(slices.Clone(tests), func(t test) bool { return t.suite != s })
@@ -62,7 +63,7 @@ func cut(tests []test, times durations) (lanes []*lane) {
 			lanes = append(lanes, l)
 		}
 	}
-	slices.SortStableFunc(lanes, func(a, b *lane) int { return b.expected - a.expected })
+	slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Or(b.suite.cores-a.suite.cores, b.expected-a.expected) })
 	return lanes
 }
 
