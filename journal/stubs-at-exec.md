@@ -44,7 +44,24 @@ A program makes that call once its libraries are mapped, with one thread and no 
   `/` turned out to be one, on every disk: it has the upper layer's 12, as has an image's first file.
 
 ## Cost
-`BenchmarkExec` times a start in a fork. The first form added 1.15 ms to each.
+**The bar was 0.3 ms for an `exec`, and it is missed: 0.66 ms.** `BenchmarkExec` and `BenchmarkFirstAnswer`, in ms, from three alternating runs on 32 idle cores of an AMD EPYC under KVM:
+
+| | Before (5d41f572) | With stubs (ee5b5e39) | First form (386319bb), on another machine |
+|---|---|---|---|
+| `true` | 0.81, 0.73, 0.79 | 1.67, 1.44, 1.44 | 2.07, 2.04, 1.96; before 0.85, 0.81, 0.88 |
+| An empty static program | 0.62, 0.58, 0.58 | 1.18, 1.15, 1.03 | 1.43, 1.38, 1.41 |
+| `bash -c :` | 1.93, 1.73, 2.00 | 2.66, 2.48, 2.35 | 3.12, 3.11, 2.97 |
+| `python3 -SIc pass` | 11.1, 9.3, 8.9 | 12.3, 10.7, 11.9 | 13.2, 12.8, 12.4; before 11.5, 10.7, 10.4 |
+| A fork and its first answer | 18.2, 15.7, 15.4 | 20.6, 16.9, 19.0 | 20.6, 20.5, 19.7; before 18.5, 17.8, 18.2 |
+
+Of the 0.66 ms, the daemon's profile has 0.44: 0.11 to write 19 pages of glibc and two of stubs, 0.08 to read and patch them, 0.04 to name the files, 0.06 for the two notices, and most of the rest in `/proc`.
+The other 0.22 is outside it, probably in waking each side twice and in freeing the copies. The prototype's 0.1 ms had one notice, a third of the pages, and checked nothing before it wrote.
+Each process holds those 21 pages, 84 KiB, and a restore writes more of them than before. The main job was not timed.
+
+What is left to try:
+- Have the detour map the patched pages from a file that the host shares, which needs no second notice, copy or check. Captures would have to know that file.
+- Leave the five pages that only have the calls on affinity to `answered.go`. That gives up part of KN-15.
+- The first start of a program on a host waits for a search of all its code. Imports could store the findings. A cold start of a large program, such as Node, was not timed.
 
 ## What failed
 - **The first form assembled every stub at every start,** read `/proc/PID/status` and listed all mappings. That added 1.15 ms. Now a file's stubs are assembled once, and moved by adding to their distances.
@@ -58,12 +75,19 @@ All of those failed before. `TestStubsAtAStart` captures a program at each step 
 The twelve changes, a cancellation and GNU `time` were also run by hand on glibc 2.41, and the changes on dynamic musl. Linux 6.12 was not run.
 
 ## What is left
-None of these is met by a packaged program that we know of. Each keeps its marked test.
+**Constant numbers made a wrong answer of their own,** which an independent tester found with no fork. `find -fstype overlay` matches nothing, and `-printf %F` says `unknown`, as the device is not in `mountinfo`.
+`lsof` and `fuser` miss a process that only maps a file, and `lsof` drops the letter of a lock. On 4cffd5c6 that hit only processes from before a fork.
+A process can agree with the text of `/proc` or with earlier generations, and not with both. We chose the generations, since `fakeroot` and `tar -g` write what they get wrong into their results.
+Showing each family its first mount's numbers would spare the sandboxes that never fork. That needs one more saved field, and has not been built.
+
+The same tester found that a backtrace taken inside a redirected call, by gdb or a profiler's signal, ends there: stubs have no unwinding tables. That used to need a capture.
+
+We know of no packaged program that meets the other rows. Each keeps its marked test.
 
 | Id | What | Ending, and why |
 |---|---|---|
 | KN-32, KN-15, KN-22 | Code with no stubs sees the kernel's numbers, can get `EINTR` from a first write or an answered call, and `EFAULT` from a priority futex | No cure for generated code: the call must be caught as it is made, which ptrace does in 101 us and seccomp with `EINTR` ([bug-generated-code.md](bug-generated-code.md)). A library that is loaded later could have them, through a stub in the loader's `mmap`; then `import torch` would read all its code first. **This difference now needs no fork.** |
-| KN-30 | The text of `/proc` has other numbers than `stat` | No cure: the kernel writes it, and refuses a mount over `fdinfo`. **For files this now needs no fork,** as on btrfs. |
+| KN-30 | The text of `/proc` has other numbers than `stat` | No cure: the kernel writes it, and refuses a mount over `fdinfo`. **For files this now needs no fork:** see above. |
 | KN-19 | `RUSAGE_THREAD`, the clocks of over thirty threads, absolute CPU timers, and a limit on CPU that is set later | No cure: the kernel cannot set a CPU time, and fires timers and limits by its own. Only answers can be corrected, in tables of a bounded size. |
 | KN-21 | `/proc/PID/mem` and core files lack absent pages | No cure: those faults may not wait for a userfaultfd. Bringing in all memory of a process that may dump core would help only if it had set its limit before the fork, and would make every such fork wait for all its pages. |
 | KN-16, UC-2 | A mapping through an older descriptor shows the old bytes | No cure: that is overlayfs, as under Docker. We renew the descriptors that we can reach. One in flight or in a traced process cannot be reached, and overlayfs says nothing when a copy ends. |
