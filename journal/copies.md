@@ -39,5 +39,7 @@ The fourth is Docker's too. Harbor builds a separate verifier's image after the 
 
 A tool that compares whole seconds sees those pressed times as equal. Both cases of `test_a_separate_verifier_sees_that_an_edit_is_newer` guard this.
 
+`forkyard cp` out of a sandbox does not keep the times of links, and a time after 2262 wraps. `download` keeps both.
+
 ## Links into `/dev`
 File calls see the disk without its mounts. A path with a link in it is now resolved first, and refused if it ends in `/dev`, `/proc` or `/sys`. One without costs one more `openat2`.
