@@ -39,3 +39,10 @@ it was refused without the fix, and stopped with it. At that speed its program t
 
 **Attempts to break it.** An independent tester paused both floods beside six busy loops of the same sandbox, on three cores of a crowded machine. They were paused, in 1 and 9 s.
 No call kept the gate for 10 s, so the new branch was only read.
+
+## A flood of `MADV_FREE` on a loaded machine
+**How it showed.** At a load of some hundreds, `test_a_flood_of_advice_is_paused_or_blamed[FREE]` got `Unavailable`: "flood did not stop in time, waiting in 0".
+
+**Cause.** It was found by reading. "0" is the `wchan` of a thread that is runnable, and `/proc` then does not show its call. The freeze looked once, as its time ran out, so it missed the `madvise` of threads that were waiting for a core.
+
+**Fix.** It looks every 100 ms (`process/discards.go`). An interrupted thread cannot leave its call without stopping, so one sighting is enough. The test is unchanged.

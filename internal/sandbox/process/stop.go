@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -175,8 +174,8 @@ func isDead(status tracee.Fields) bool {
 // and waits for them.
 func (st *stopper) await(ctx context.Context, threads []*thread) error {
 	const patience = 200 // rounds; about 30 ms
-	var waits map[*thread]uint64
-	for round, began := 0, time.Now(); ; round++ {
+	discards := discardWatch{next: time.Now().Add(30 * time.Millisecond)}
+	for round := 0; ; round++ {
 		var slow *thread
 		var gone bool
 		for _, t := range threads {
@@ -207,8 +206,8 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 		if st.stoppingAll && round%patience == patience/2 {
 			st.interruptLockHolders()
 		}
-		if waits == nil && st.stoppingAll && time.Since(began) > 30*time.Millisecond {
-			waits = countWaits(threads)
+		if st.stoppingAll {
+			discards.look(threads)
 		}
 		if err := tracee.Backoff(ctx, round); err != nil || round == patience {
 			status, _ := tracee.ReadFields(slow.TID, "status")
@@ -223,7 +222,7 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 				return exitingError{transient(status, "its main thread is exiting")}
 			case err != nil && st.waitsForChild(slow.TID):
 				return uncapturable(status, "it did not stop in time, as the child of its vfork is blocked")
-			case err != nil && keepDiscarding(waits):
+			case err != nil && discards.goOn():
 				return uncapturable(status, "it did not stop in time, as it is discarding very many mappings")
 			case err != nil: // for storage, memory or a processor: the host's trouble, which passes
 				if st.sandbox.awaitsFill(slow.TID) {
@@ -233,30 +232,6 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 			}
 		}
 	}
-}
-
-// countWaits returns how often each thread that has yet to stop has blocked.
-func countWaits(threads []*thread) map[*thread]uint64 {
-	waits := map[*thread]uint64{}
-	for _, t := range threads {
-		if !t.Stopped() {
-			status, _ := tracee.ReadFields(t.TID, "status") // empty if it has gone
-			waits[t] = status.Uint("voluntary_ctxt_switches", 10)
-		}
-	}
-	return waits
-}
-
-// keepDiscarding reports whether a thread is still in one madvise, though it has been answered many times since countWaits.
-// The kernel waits for the pager at each mapping, and only SIGKILL ends that.
-func keepDiscarding(waits map[*thread]uint64) bool {
-	const many = 16
-	for t, now := range countWaits(slices.Collect(maps.Keys(waits))) {
-		if now > waits[t]+many && observe(t.TID).call.nr == unix.SYS_MADVISE {
-			return true
-		}
-	}
-	return false
 }
 
 // interruptLockHolders interrupts, out of their turn, the threads that may be waiting with a lock held: a pipe's in a splice,
