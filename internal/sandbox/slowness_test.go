@@ -158,5 +158,10 @@ func TestAStarvedLongJobIsChargedAndGetsATurn(t *testing.T) {
 	eventually(t, "it has been charged", func() bool { return long.stalledSoFar("k").CpuUs > 1e6 })
 	other.SetPriority(jail.Normal)
 	eventually(t, "it has its weight back", func() bool { return !givesWay(long) })
-	equal(t, long.stalledSoFar("k").Interrupted, false)
+	stalled := long.stalledSoFar("k")
+	equal(t, stalled.Interrupted, false)
+	equal(t, stalled.QueueUs, 0)
+	if lasted := time.Duration(long.commands.now() - long.commands.find("k").StartedNs); stalled.Total() > lasted {
+		t.Errorf("in %v it lost %v", lasted, stalled)
+	}
 }
