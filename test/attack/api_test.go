@@ -128,7 +128,7 @@ func TestMalformedCalls(t *testing.T) {
 		"", "/", ".", "..", "/tmp/x", "/etc/passwd", "a\x00b", "true", "cat", "0:0", "-1", "::/0", "../fy/s/", snap.ID, strings.Repeat("x/", 1500), strings.Repeat("x", 200_000),
 	}}
 	eachMethod(func(path string, m protoreflect.MethodDescriptor) {
-		if strings.Contains("Drain Collect Fsck Evict Remove Move Attach Dial DeleteSnapshot", string(m.Name())) { // these do as asked
+		if strings.Contains("Drain Collect Fsck Evict Remove Move Attach Dial DeleteSnapshot DeclareRestore", string(m.Name())) { // these do as asked
 			return
 		}
 		for range 40 {
