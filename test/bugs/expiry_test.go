@@ -11,7 +11,7 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// Nobody asked for this pause, and the sandbox's owner has gone.
+// Nobody asked for this pause, and the sandbox's owner has gone. It is given a day more; the janitor's tests see that day out.
 func TestADrainedSandboxStillExpires(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	ctx := t.Context()
@@ -20,7 +20,8 @@ func TestADrainedSandboxStillExpires(t *testing.T) {
 	must(c.Drain(ctx, client.Batch{Host: "host0"}))(t)
 	eventually(t, "the control has expired", func() bool { _, err := control.Get(ctx); return api.KindOf(err) == api.NotFound })
 	time.Sleep(16 * time.Second)
-	if got, err := drained.Get(ctx); err == nil {
-		t.Errorf("after three times its life it is still there, %v, with no end", got.State)
+	got := must(drained.Get(ctx))(t)
+	if left := time.Until(got.Expires.AsTime()); left < 23*time.Hour || left > 24*time.Hour {
+		t.Errorf("after three times its life it is %v, and ends at %v", got.State, got.Expires)
 	}
 }
