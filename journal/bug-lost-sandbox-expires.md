@@ -26,3 +26,5 @@ The allowance in `Expire` for lost sandboxes was only read, and so was this: E2B
 
 **Attempts to break it, after the fix of YO-2.** An independent tester reran the three cases of WO-3, and each kept its saved state. Under four failing renewals a second, the resume of a lost sandbox took 1.0 s.
 The limit of half a life in `keepLost` was otherwise only read.
+
+[One rule](expiry.md) has since replaced this fix and its test in the janitor: a lost sandbox is kept for a day past its time.
