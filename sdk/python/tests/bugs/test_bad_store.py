@@ -34,6 +34,7 @@ def test_short_replies_end_no_sandbox(cluster):
     fault = store.fail_for(3, "short")
     verdict(box.exec, ASK, timeout=60)
     fault.join()
+    expect("if the keeper was held up, one command is told", verdict(box.exec, "echo on"), "on", "excused")
     expect("after 3 s of short replies", outcome(box.read, "/unsaved"), "done")
     assert verdict(box.exec, ASK, timeout=60) == total
 
