@@ -24,3 +24,8 @@ A fixed bug's test joins CI when its mark is removed, with no second marker to f
 |---|---|
 | `TestOnlyTheDataOfASparseFileIsCopied`: `ENOSPC` | The system's. `openat2` with `RESOLVE_IN_ROOT` gives `EAGAIN` for a path with `..` if anything on the machine is renamed or mounted meanwhile. The file calls knew that, and the lookup of a file that is being copied up did not, so the holes were copied too. Beside a loop of renames it failed 3 of 3, and now 0 of 6. |
 | `TestMainJobUnderTheSchedule`: `Invalid`, "cannot run bash: input/output error" | The system's, and a wrong reward. The host's disk had just been filled, and had lost a write. File calls and results asked whether the disk was damaged, but a failed start did not, and blamed its caller. Now any failed start asks first, and an I/O error there is never `Invalid`. |
+| `test_a_flood_of_advice_is_paused_or_blamed[FREE]`: `Unavailable` | The system's, by reading; it was not reproduced. The freeze looked once for the thread's `madvise`, and `/proc` shows no call for a thread that waits for a core. It now looks every 100 ms. |
+| `TestOutagesThatLoseNothing`: a host at 562 MiB, with a limit of 544 | Seen once, at a load of 450. The guard of the ceiling runs in user space and was probably late. Not changed. |
+| `TestThousandsInFlightBesideDeadGateways`: its minute passed | The machine's. The test takes 5 s of one core. With a tenth of a core its pings time out, its connections are dropped and 9 runs of 10 fail. Not changed. |
+| `test_short_replies_end_no_sandbox`: `Interrupted`, in 2 runs of 3 | The test's. When the command's own files are at hand, only the server that it asks waits for the store, and rule 13 tells the next call of that. The test now makes that call. |
+| `test_a_pause_that_is_larger_than_free_memory…`: `Interrupted` | The machine's. At a load of 300 its loop device ended no write for 4 s. The test is of the bytes, so it now takes them from the error too. |

@@ -6,6 +6,8 @@ import time
 
 import pytest
 
+from forkyard import Interrupted
+
 from .rig import BINARY, answer, background, control, expect, keeper, outcome, sh, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(600)]
@@ -40,7 +42,11 @@ def test_a_pause_that_is_larger_than_free_memory_needs_no_room_that_others_can_t
     expect("on a full disk", answer(background(outcome, box.pause), 90), "done")
     (volume.at / "ballast").unlink()
     until(lambda: cluster.yard.status().hosts[0].load.disk_free > 2100 << 20, "the host to notice", every=0.1)
-    assert box.exec("md5sum </f").stdout == want
+    try:
+        got = box.exec("md5sum </f")
+    except Interrupted as error:  # the disk beneath the volume is shared, and can stall for seconds
+        got = error.result
+    assert got.stdout == want
 
 
 @pytest.mark.parametrize("writer", ["command", "file call"])
