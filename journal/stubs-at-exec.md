@@ -71,7 +71,7 @@ What is left to try:
 
 ## Tests
 [test_real_programs_in_forks.py](../sdk/python/tests/bugs/test_real_programs_in_forks.py) has PostgreSQL under `SIGHUP`, twelve kinds of change by four threads under a timer (glibc, static glibc and musl), GNU `time`, a judge of 24 children, `find` and `tar -g`.
-All of those failed before. `TestStubsAtAStart` captures a program at each step of its start, and takes processes of level 1 through three generations. Fifteen marked tests now pass.
+All but the first were seen to fail before; the PostgreSQL test was not run on the old build. `TestStubsAtAStart` captures a program at each step of its start, and takes processes of level 1 through three generations. Fifteen marked tests now pass.
 The twelve changes, a cancellation and GNU `time` were also run by hand on glibc 2.41, and the changes on dynamic musl. Linux 6.12 was not run.
 
 ## What is left
