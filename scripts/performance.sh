@@ -203,6 +203,6 @@ prepare)
 	"$@"
 	touch_memory
 	;;
-all | steps | check | floor | run | pool | density | runsc | plot) "$@" ;;
+all | steps | check | floor | run | pool | density | runsc | plot | touch_memory) "$@" ;;
 *) sed -n '2,24s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -34,6 +34,8 @@ func (r *run) batch(ctx context.Context) error {
 		tasks = r.Tasks
 	}
 	r.report.Tasks = tasks
+	r.pacer.Pace = r.Pace
+	r.pacer.note(r.report)
 	if err := r.noteRig(ctx); err != nil {
 		return err
 	}
@@ -58,13 +60,13 @@ func (r *run) batch(ctx context.Context) error {
 
 	slog.Info("forking", "groups", len(groups))
 	began := time.Now()
-	preemptAt := time.Duration(len(groups)-1)*groupInterval + preemptAfter
+	preemptAt := time.Duration(len(groups)-1)*r.pacer.interval() + preemptAfter
 	stopProbes := background(ctx, r.probes(preemptAt)...)
 	linger, players := make(chan struct{}), make([]*group, len(groups))
 	var graded sync.WaitGroup
 	for i, spec := range groups {
 		players[i] = &group{run: r, linger: linger}
-		due := began.Add(time.Duration(i) * groupInterval)
+		due := began.Add(time.Duration(i) * r.pacer.interval())
 		graded.Go(func() {
 			sleep(ctx, time.Until(due))
 			players[i].play(ctx, spec, plans[i], due)

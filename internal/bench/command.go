@@ -84,6 +84,7 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 		// Off, as it is slower by design: group wait was 34.1 s at p50 against 2.3 s, and a core-hour gave 273 rollouts against 1,359. Turn
 		// it on to see what forking gains. See journal/performance-before-the-pager.md.
 		cmd.Flags().BoolVar(&config.FromScratch, "from-scratch", false, "prepare every rollout anew in place of forking, for comparison")
+		config.Pace.register(cmd)
 	case "breadth":
 		cmd.Flags().StringVar(&shard, "shard", "", "as `i/n`: be driver i of n, from 0; all need the same --seed")
 	}

@@ -121,12 +121,14 @@ func (r *run) conclude(ctx context.Context, err error) {
 func (m *rollout) start(ctx context.Context, plan *work.Plan) error {
 	answered := m.step(ctx, work.Step{Call: plan.First, Answer: plan.First})
 	m.graded.Add(1)
+	m.pacer.ungraded.Add(1)
 	m.gone.Go(func() {
 		err := answered
 		for i := 0; err == nil && i < len(plan.Steps); i++ {
 			err = m.step(ctx, plan.Steps[i])
 		}
 		m.finish(ctx, m.waited, err)
+		m.pacer.ungraded.Add(-1)
 		m.graded.Done()
 		if err == nil && m.linger != nil {
 			m.problem(ctx, "after grading", m.stay(ctx, plan))
@@ -167,6 +169,7 @@ func (m *rollout) step(ctx context.Context, step work.Step) error {
 		}
 	}
 
+	step.Think = m.pacer.think(step.Think, m.preemption.over.Load())
 	// A preempted trainer does not think, so the rest of the thought follows the resume.
 	began := time.Now()
 	if watch, cancel := m.preemptible(ctx); !sleep(watch, step.Think) {

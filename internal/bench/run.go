@@ -33,6 +33,7 @@ type Config struct {
 	Shard, Shards int
 	// FromScratch prepares every rollout anew, in place of forking.
 	FromScratch bool
+	Pace        Pace
 	// AllowInterrupted is for a cluster that is given faults. On a healthy one, an interrupted command fails the run.
 	AllowInterrupted bool
 	// Patience bounds each call, with its queueing and retries. Zero is five minutes.
@@ -60,6 +61,7 @@ type run struct {
 	snapshots  sync.Map // task number -> *prepared
 	preemption *preemption
 	meter      meter
+	pacer      pacer
 }
 
 // Run runs a profile and cleans up after it. Failed rollouts and wrong answers are
