@@ -166,6 +166,8 @@ def main() -> int:
         line = json.loads(digest.read() or '{"ok": false}')
     for key in "commit", "delay_ms", "times":
         line.pop(key, None)
+    if line.get("ok") and line.get("floor_p99_ms"):
+        line["times_the_floor"] = line["group_wait_p99_ms"] / line["floor_p99_ms"]
     line |= {"logs": str(args.out), "cores": len(os.sched_getaffinity(0)), "disk": {"cap_mib_s": args.cap_mib} | speed}
     text = json.dumps(rounded(line | summarize(samples, began)), separators=(",", ":"))
     with args.record.open("a") as record:
