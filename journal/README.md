@@ -60,6 +60,8 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
 - [The pager and the policy at full size: slower](first-full-size-run.md)
 - [A full host again: why they were slower](full-host-again.md)
+- [A rig for the full host](host-rig.md)
+- [Paper hosts: what they need from the host](paper-hosts.md)
 - [A second attack review: the pager, the stubs and the network device](attack-review-2.md)
 - [A third attack review: builds, ports, reused disks, `/dev` and deltas](attack-review-3.md)
 
