@@ -137,11 +137,11 @@ def summarize(samples: list[Sample], began: dict[str, int]) -> dict[str, object]
     began = began | {"graded": len(samples) - 1}
     names, marks = list(began), [samples[at] for at in began.values()]
     played = samples[began["before"] :]
-    spans = [rise(first, last) for first, last in zip(played, played[20:])]
+    spans = [rise(first, last) for first, last in zip(played, played[20:], strict=False)]
     return {
         "rollouts": rise(played[0], played[-1]),
         "peak_mib_s": max(((span["read_mib"] + span["written_mib"]) / span["s"] for span in spans), default=0),
-        "phases": {name: rise(first, last) for name, first, last in zip(names, marks, marks[1:])},
+        "phases": {name: rise(first, last) for name, first, last in zip(names, marks, marks[1:], strict=False)},
     }
 
 

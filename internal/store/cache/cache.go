@@ -87,8 +87,11 @@ type Cache struct {
 	peers      peers
 	needed     needed
 	damage     damage
+	distance   distance
+	runs       runs
+	otherCopy  atomic.Pointer[OtherCopy]
 
-	storeSlots, prefetchSlots, decodeSlots chan struct{}
+	storeSlots, prefetchSlots, wideSlots, decodeSlots chan struct{}
 
 	memoryHits, diskHits atomic.Int64
 	statsMu              sync.Mutex
@@ -124,6 +127,7 @@ func New(cfg Config) (*Cache, error) {
 		mirror:        newMirror(cfg.Dir, cmp.Or(cfg.MaxBytes, defaultMaxBytes)),
 		flights:       flights{byPack: map[pack.ID][]*flight{}, maxHeld: memoryBytes / 2},
 		decodeSlots:   make(chan struct{}, runtime.GOMAXPROCS(0)),
+		wideSlots:     make(chan struct{}, wideReads),
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}
@@ -196,8 +200,11 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 	}
 	if ref = c.located(ref); ref.Pack.IsScratch() {
 		data, err := c.readScratch(ref)
-		if ref = c.located(ref); err == nil || ref.Pack.IsScratch() { // else it was spilled just now
-			return data, err
+		if err == nil {
+			return data, nil
+		}
+		if ref = c.elsewhere(ctx, ref); ref.Pack.IsScratch() {
+			return nil, err
 		}
 	}
 	c.needed.add(ref)
@@ -211,6 +218,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 			}
 		}
 		f = c.start(recordOf(ref), withLead(ref), nil)
+		c.noteMiss(ctx, ref.Pack)
 	}
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()
