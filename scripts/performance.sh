@@ -220,6 +220,6 @@ prepare)
 	"$@"
 	touch_memory
 	;;
-all | steps | check | floor | run | pool | density | cold | runsc | plot) "$@" ;;
+all | steps | check | floor | run | pool | density | cold | runsc | plot | touch_memory) "$@" ;;
 *) sed -n '2,25s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac
