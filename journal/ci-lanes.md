@@ -30,3 +30,4 @@ A fixed bug's test joins CI when its mark is removed, with no second marker to f
 | `test_short_replies_end_no_sandbox`: `Interrupted`, in 2 runs of 3 | The test's. When the command's own files are at hand, only the server that it asks waits for the store, and rule 13 tells the next call of that. The test now makes that call. |
 | `test_a_pause_that_is_larger_than_free_memory…`: `Interrupted` | The machine's. At a load of 300 its loop device ended no write for 4 s. The test is of the bytes, so it now takes them from the error too. |
 | `test_siblings_page_tables_lose_no_sandbox`: no answer in 150 s | The test's. Its commands have 100 s, and their deadlines now stop while they wait for the pager or a core. It waits 300 s. Alone it takes 89 s. |
+| `AllowanceEndsWithTheCopies`: its minute passed, twice | The test's. Thirty children take 300,000 faults under the race detector, and a lane has three cores for that and two other tests. It now has the two minutes of any call. |

@@ -123,7 +123,7 @@ func (y *yard) startForked(t *testing.T, inChild string) box {
 		equal(t, b.sh("cat /out"), "done\n")
 		b = interludes["a pause"](b, y)
 	}
-	patience := jailtest.Patience(time.Minute).Seconds()
+	patience := jailtest.Patience(2 * time.Minute).Seconds() // 300,000 faults, on the few cores of a lane
 	b.tell(fmt.Sprintf(`r, w = os.pipe(); children = [os.fork() or (%s, os.write(w, b"x"), time.sleep(%.0f), os._exit(0)) for _ in range(30)]; `+
 		"[os.read(r, 1) for _ in children]", inChild, patience*5/3))
 	equal(t, b.sh(fmt.Sprintf("timeout %.0f cat /out", patience)), "done\n")
