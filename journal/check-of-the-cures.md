@@ -61,7 +61,7 @@ They were compared up to 002c80df. No fault test has another limit, timing, work
 
 | Test | What it no longer asks | As strict would be |
 |---|---|---|
-| `expiry` in test/promises | Anything of a sandbox that is lost | To wait past its time, and require that it is there, with `expires` at most a day off |
+| `expiry` in test/promises | Anything of a sandbox that is lost | To wait past its time, and require that it is there, with `expires` at most a day off. That has been added since, and not run. |
 | `jobWasHarmed` in test/promises | That no read is `Interrupted` | Nothing: that was meant, and two new plants guard it |
 | `test_a_copy_that_a_fault_has_interrupted_is_made_again` | A fault during the copy. It now comes after it. | To stop the host during `WriteArchive` |
 | `test_a_rollout_whose_caller_gave_up_during_a_hold_is_not_scored` | It is gone, though UK-14 stays under `--e2b-allow verifiers` | To keep it, marked, with that flag |
