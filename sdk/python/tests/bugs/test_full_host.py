@@ -154,7 +154,7 @@ def test_siblings_page_tables_lose_no_sandbox(cluster):
         script = "touch /go; until [ -e /done ]; do sleep 0.2; done"
         with snapshot.fork(count) as boxes:
             calls = [background(outcome, box.exec, script, timeout=100) for box in boxes]
-            # A deadline stands still for as long again while its command waits for the pager, and while it waits for a core.
+            # A deadline stands still while its command waits for a core, and for as long again for the pager.
             return {answer(call, 300).partition(":")[0] for call in calls}
 
     control(ends(1), {"done"})
