@@ -31,3 +31,7 @@ A fixed bug's test joins CI when its mark is removed, with no second marker to f
 | `test_a_pause_that_is_larger_than_free_memory…`: `Interrupted` | The machine's. At a load of 300 its loop device ended no write for 4 s. The test is of the bytes, so it now takes them from the error too. |
 | `test_siblings_page_tables_lose_no_sandbox`: no answer in 150 s | The test's. Its commands have 100 s, and their deadlines now stop while they wait for the pager or a core. It waits 300 s. Alone it takes 89 s. |
 | `AllowanceEndsWithTheCopies`: its minute passed, twice | The test's. Thirty children take 300,000 faults under the race detector, and a lane has three cores for that and two other tests. It now has the two minutes of any call. |
+
+## Result
+`.ci/run` passed on a0294e41 in 23 min 58 s, in a fresh clone on 32 idle cores with warm caches of tools. Preparing took 2 minutes, and the longest lane 9.
+That is one run. The thinnest margin that we saw is `AllowanceEndsWithTheCopies`: 93 s, most of it in one call that may take 120. Alone it takes about 30, so `TestSandbox` wants more than three cores.

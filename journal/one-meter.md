@@ -58,6 +58,27 @@ That is wall time on a saturated host. Its CPU time, and what it adds to the gro
 
 The marked tests of CHK-1, KN-8, RS-3's slow disk, BC-7 and the conversion of UC-9 pass, at a load of about 150 on 32 cores. `TestTheRule` has 28 cases on a set clock, and `test_sharing.py` the two causes with no id.
 
+## The main job on the merged code
+`scripts/performance.sh check DELAY weight 47 SEED`, on 32 cores with Ceph in memory, one run each, in two VMs. Every run had 916 correct rollouts and no wrong answer.
+3dfa6173 and a0294e41 differ only in tests and documents.
+
+| VM | 1 | 1 | 2 | 2 | 2 |
+|---|---|---|---|---|---|
+| Commit | 3dfa6173 | 3dfa6173 | 4cffd5c6 | a0294e41 | a0294e41 |
+| Added to the store, ms | 30 | 0 | 0 | 30 | 30 |
+| Seed | 2812323828 | 718379359 | 718379359 | 2812323828 | 1461401428 |
+| **`Interrupted`** | **848** | 0 | 0 | **2** | 0 |
+| Group wait p50; p99, s | 39.5; 48.8 | 12.8; 22.7 | 11.1; 17.0 | 16.8; 27.1 | 12.4; 21.6 |
+| Pause all; resume all, s | 37.9; 37.0 | 26.4; 12.4 | 27.0; 11.3 | 30.8; 27.9 | 25.4; 25.7 |
+| Correct rollouts per core-hour | 779 | 970 | 991 | 907 | 927 |
+| The VM's wait for its host's CPUs, s | 1,286 | 15 | 85 | 18 | 22 |
+
+In the first run other tenants took the cores, and the four interruptions that the report quotes are of a host that could not reach etcd. That does not show a healthy cluster.
+The fourth does, and is **CHK-23**: two commands lost 7 and 14 s, "as the store was slow, and a timer of its own fell due before it had caught up". Ceph shares the saturated cores,
+so the store may have been slow in fact; its readings were not logged. Either way, the main job is meant to raise none.
+
+The one pair without a delay, from different VMs, puts the slowest group at 22.7 s against 17.0, and the rollouts 2% lower. That is too little to give a cost for the stubs and the meter, or to rule one out.
+
 ## What is left
 - A program's own timer is scored if it fires for a healthy store or for neighbours' cores. Interrupting for those would spoil rollouts on every busy host, and any sandbox could earn it.
 - A tester earned `Interrupted` from a healthy store at 30 ms, with endless random reads of an inherited file of 400 MiB beside a cache of 256. With a larger cache it timed out. And `reader & sleep 9` passed a timeout of 3 s.
