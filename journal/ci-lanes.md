@@ -34,4 +34,4 @@ A fixed bug's test joins CI when its mark is removed, with no second marker to f
 
 ## Result
 `.ci/run` passed on a0294e41 in 23 min 58 s, in a fresh clone on 32 idle cores with warm caches of tools. Preparing took 2 minutes, and the longest lane 9.
-That is one run. The thinnest margin that we saw is `AllowanceEndsWithTheCopies`: 93 s, most of it in one call that may take 120. Alone it takes about 30, so `TestSandbox` wants more than three cores.
+That is one run; `make quick` and `make test` then passed too. The thinnest margin that we saw is `AllowanceEndsWithTheCopies`: 93 s, most of it in one call that may take 120. Alone it takes about 30, so `TestSandbox` wants more than three cores.
