@@ -32,7 +32,7 @@ func Command() *cobra.Command {
 		profileCommand("weight", "752 heavy rollouts on one host, preempted to a second", report.P99Samples/3+4),
 		profileCommand("breadth", "750 light sandboxes on every host, a fork storm and a preemption", report.P99Samples),
 		profileCommand("chain", "Resumes at depth 200 and 1,000, and a small write to a large file", 30),
-		floorCommand(), mergeCommand(),
+		realCommand(), floorCommand(), mergeCommand(),
 	)
 	return cmd
 }
@@ -45,9 +45,13 @@ type common struct {
 	verbose bool
 }
 
+func (c *common) registerProfile(cmd *cobra.Command) {
+	c.register(cmd)
+	cmd.Flags().UintVar(&c.tasks, "tasks", 0, "run fewer tasks than the profile has")
+}
+
 func (c *common) register(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&c.seed, "seed", 0, "decides all data and calls (default a fresh one)")
-	cmd.Flags().UintVar(&c.tasks, "tasks", 0, "run fewer tasks than the profile has")
 	// Both are off, as people read the report by default, and a log of every call would bury it. Turn on the first for scripts, and the
 	// second to follow a rollout that fails. Neither's cost was measured, and neither has a journal entry.
 	cmd.Flags().BoolVar(&c.json, "json", false, "print one JSON object")
@@ -69,7 +73,7 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 	var withFloor bool
 	config, runs := Config{Profile: name}, uint(1)
 	cmd := &cobra.Command{Use: name, Short: short}
-	flags.register(cmd)
+	flags.registerProfile(cmd)
 	cmd.Flags().UintVar(&samples, "samples", samples, "samples to take with each kind of probe")
 	cmd.Flags().DurationVar(&config.Patience, "patience", 0, "how long a call may take, with queueing and retries (default 5m)")
 	// Off, as a trainer must throw an interrupted rollout away. Turn it on where faults are injected, or other work loads the machine.
@@ -159,7 +163,7 @@ func floorCommand() *cobra.Command {
 	var flags common
 	var profile string
 	cmd := &cobra.Command{Use: "floor", Short: "Time a seed's calls on this machine with no sandbox, and save the result"}
-	flags.register(cmd)
+	flags.registerProfile(cmd)
 	cmd.Flags().StringVar(&profile, "profile", "weight", "smoke or weight")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
