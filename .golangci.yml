@@ -185,6 +185,17 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/process
             - github.com/forkyard/forkyard/internal/sandbox/pager
             - github.com/forkyard/forkyard/internal/cpuclass
+        files:
+          files: ["**/internal/sandbox/files/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/sandbox/devices
+            - github.com/forkyard/forkyard/internal/sandbox/egress
+            - github.com/forkyard/forkyard/internal/sandbox/jail
+            - github.com/forkyard/forkyard/internal/sandbox/tracee
         sandbox:
           files: ["**/internal/sandbox/*.go", "!$test", "!**/*test/*.go"]
           list-mode: lax

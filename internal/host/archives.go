@@ -13,13 +13,13 @@ func (g guest) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (
 		if err := in.AwaitWith(ctx, &req.Tar, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
 			return err
 		}
-		return in.WriteArchive(ctx, req)
+		return in.Files().WriteArchive(ctx, req)
 	})
 }
 
 func (g guest) ReadArchive(ctx context.Context, req *api.PathRequest, out *connect.ServerStream[api.ReadFileResponse]) error {
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
-		return in.ReadArchive(ctx, req, func(data []byte) error {
+		return in.Files().ReadArchive(ctx, req, func(data []byte) error {
 			if err := g.mayAnswer(ctx); err != nil {
 				return err
 			}

@@ -133,7 +133,7 @@ func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.
 func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *connect.ServerStream[api.ReadFileResponse]) error {
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		checksum := req.Checksum
-		return in.ReadFile(ctx, req, func(data []byte) error {
+		return in.Files().ReadFile(ctx, req, func(data []byte) error {
 			if err := g.mayAnswer(ctx); err != nil {
 				return err
 			}
@@ -161,20 +161,20 @@ func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.G
 		if err := in.AwaitWith(ctx, &req.Data, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
 			return err
 		}
-		return in.WriteFile(ctx, req)
+		return in.Files().WriteFile(ctx, req)
 	})
 }
 
 func (g guest) MakeDir(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.MakeDir(ctx, req) })
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Files().MakeDir(ctx, req) })
 }
 
 func (g guest) Remove(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Remove(ctx, req) })
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Files().Remove(ctx, req) })
 }
 
 func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Move(ctx, req) })
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Files().Move(ctx, req) })
 }
 
 func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.ListCommandsResponse, err error) {
@@ -188,7 +188,7 @@ func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.L
 
 func (g guest) Stat(ctx context.Context, req *api.PathRequest) (res *api.StatResponse, err error) {
 	generation, err := g.call(ctx, req.Target, func(in *instance) (err error) {
-		res, err = in.Stat(ctx, req)
+		res, err = in.Files().Stat(ctx, req)
 		return err
 	})
 	if err == nil {
@@ -199,7 +199,7 @@ func (g guest) Stat(ctx context.Context, req *api.PathRequest) (res *api.StatRes
 
 func (g guest) ListDir(ctx context.Context, req *api.PathRequest) (res *api.ListDirResponse, err error) {
 	generation, err := g.call(ctx, req.Target, func(in *instance) (err error) {
-		res, err = in.ListDir(ctx, req)
+		res, err = in.Files().ListDir(ctx, req)
 		return err
 	})
 	if err == nil {

@@ -158,15 +158,15 @@ assert os.path.exists("/stop")'`})
 		run := &api.ExecRequest{Target: key("run"), Script: "echo -n x >>/runs; cat /runs"}
 		write := &api.WriteFileRequest{Target: key("write"), Path: "/f", Data: []byte("first")}
 		b.must(run)
-		check(t, b.WriteFile(t.Context(), write))
+		check(t, b.Files().WriteFile(t.Context(), write))
 		b.sh("echo -n second >/f")
 		check(t, b.Park(t.Context()))
 		b = b.move(y)
-		check(t, b.WriteFile(t.Context(), write))
+		check(t, b.Files().WriteFile(t.Context(), write))
 		equal(t, b.must(run).out()+b.sh("cat /runs /f"), "xxsecond")
 
 		child := y.start(t, b.snapshot(), Options{Child: true})
-		check(t, child.WriteFile(t.Context(), write))
+		check(t, child.Files().WriteFile(t.Context(), write))
 		equal(t, child.must(run).out()+child.sh("cat /f"), "xxfirst")
 	},
 	"ItsOwnSnapshotKeepsItsKeys": func(t *testing.T, y *yard) {

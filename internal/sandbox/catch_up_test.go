@@ -45,7 +45,7 @@ func TestJobsThatTheirHostHasPutAside(t *testing.T) {
 		b := y.create(t, nil)
 		b.leave("", `time.sleep(3); open("/result", "w")`)
 		b = displace(b, stall.LongestCatchUp-time.Second)
-		_, err := b.Stat(t.Context(), &api.PathRequest{Path: "/result"})
+		_, err := b.Files().Stat(t.Context(), &api.PathRequest{Path: "/result"})
 		check(t, err)
 		equal(t, b.nextIsInterrupted(), false)
 	})

@@ -127,13 +127,6 @@ func (s *Sandbox) applyHold() {
 	}
 }
 
-// PaceDisk keeps a sandbox that has written much from crowding the host's disk. Call it now and then.
-func (s *Sandbox) PaceDisk() {
-	if d := s.currentDisk(); d != nil {
-		d.Pace()
-	}
-}
-
 // SlowFloods says whether a command's output is slowed once there has been much of it.
 // Carrying output costs the host far more than writing it costs the command.
 func (rt *Runtime) SlowFloods(on bool) { rt.slowFloods.Store(on) }

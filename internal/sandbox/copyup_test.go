@@ -33,7 +33,7 @@ int main() {
 // inherit returns a child whose /w holds only inherited files, and the command that runs a case of the script there.
 func inherit(t *testing.T, y *yard) (b box, run string) {
 	parent := y.create(t, nil)
-	check(t, parent.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/cases.py", Data: []byte(inheritedScript)}))
+	check(t, parent.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/cases.py", Data: []byte(inheritedScript)}))
 	parent.sh("cd /w; for f in {a..z}; do yes old | head -c 2M >$f; done; head -c 64M /dev/urandom >large; mkdir many; for f in {0..59}; do echo old >many/$f; done; ln z link; touch empty")
 	return y.start(t, parent.snapshot(), Options{Child: true}), "cd /w; python3 cases.py "
 }
@@ -92,7 +92,7 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 	},
 	"AChildThatOnlySharesMemoryWritesToAMappedFile": func(t *testing.T, y *yard) {
 		b, _ := inherit(t, y)
-		check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/cloned.c", Data: []byte(clonedProgram)}))
+		check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/cloned.c", Data: []byte(clonedProgram)}))
 		equal(t, b.sh("cd /w; gcc -o cloned cloned.c && ./cloned a waits && ./cloned b spins"), "new\nnew\n")
 	},
 	"ACaptureWaitsForTheFirstWriteOfAVforksChild": func(t *testing.T, y *yard) {
@@ -130,14 +130,14 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 		b.sh("until [ -e /w/ready ]; do sleep 0.01; done")
 		b = b.move(y)
 		b.sh("echo new 1<>/w/a")
-		check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/b", Data: []byte("new")}))
+		check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/b", Data: []byte("new")}))
 		b.sh("touch /w/go")
 		equal(t, b.attach("reader").out(), "new new\n")
 	},
 	"ALostChunkIsNotTakenForTheEndOfAnOldMapping": func(t *testing.T, y *yard) {
 		parent, mark := y.create(t, nil), rand.Text()
 		data := append(bytes.Repeat([]byte{1}, 1<<20), mark...)
-		check(t, parent.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/f", Data: data}))
+		check(t, parent.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/f", Data: data}))
 		root := parent.snapshot()
 		b := y.start(t, root, Options{Child: true})
 		b.inFlight(&api.ExecRequest{KeepStdin: true, Script: `python3 -uc '
@@ -166,7 +166,7 @@ input()'`})
 		b.must(&api.ExecRequest{Target: key("reader"), Background: true, Script: run + "waits"})
 		b.sh("until [ -e /w/ready ]; do sleep 0.01; done")
 		b.Hold(true)
-		check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/b", Data: []byte("new")}))
+		check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/b", Data: []byte("new")}))
 		b.Hold(false)
 		b.sh("touch /w/go")
 		equal(t, b.attach("reader").out(), "old new\n")
@@ -259,7 +259,7 @@ int main(int argc, char **argv) {
 // buildVfork returns a sandbox with the program /w/vfork. Its child has a signal handler, and exits with the value of call.
 func buildVfork(t *testing.T, y *yard, call string) box {
 	b, _ := inherit(t, y)
-	check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/vfork.c", Data: []byte(`#define _GNU_SOURCE
+	check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/w/vfork.c", Data: []byte(`#define _GNU_SOURCE
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/wait.h>

@@ -27,7 +27,7 @@ int main(void) {
 
 func TestACaptureDoesNotFailADebuggersStart(t *testing.T) {
 	b := newYard(t).create(t, nil)
-	check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/trace.c", Data: []byte(startsTracing)}))
+	check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/trace.c", Data: []byte(startsTracing)}))
 	b.sh("cc -o /trace /trace.c")
 	b.inFlight(&api.ExecRequest{Target: key("k"), Argv: []string{"/trace"}})
 	for range 100 {

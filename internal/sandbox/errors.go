@@ -133,28 +133,6 @@ func insist(start func() error) error {
 	}
 }
 
-// fileError gives a kind to an error of a file call.
-func fileError(path string, err error) error {
-	var errno unix.Errno
-	if !errors.As(err, &errno) {
-		return classify(err)
-	}
-	kind := api.Invalid
-	switch errno {
-	case unix.ENOENT:
-		kind = api.NotFound
-	case unix.EEXIST, unix.ENOTEMPTY:
-		kind = api.AlreadyExists
-	case unix.ENOSPC, unix.EDQUOT, unix.EFBIG:
-		kind = api.LimitExceeded
-	case unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN, unix.EINTR, unix.ENOTCONN, unix.ESTALE:
-		kind = api.Unavailable
-	}
-	failure := api.FailureOf(api.Errorf(kind, "%s: %v", path, errno))
-	failure.Own = errno == unix.EAGAIN // a program has a lease on the file
-	return failure.Err()
-}
-
 func isAny(err error, targets ...error) bool {
 	for _, target := range targets {
 		if errors.Is(err, target) {

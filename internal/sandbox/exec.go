@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
@@ -239,19 +240,19 @@ func (s *Sandbox) describe(req *api.ExecRequest) (jail.Command, error) {
 	if len(req.Script) > maxScript {
 		return jail.Command{}, api.Errorf(api.Invalid, "a script has at most %d KiB: write it to a file, and run that", maxScript>>10)
 	}
-	u, err := s.files().lookUpUser(cmp.Or(req.User, s.spec.User))
+	u, err := s.rootFS().LookUpUser(cmp.Or(req.User, s.spec.User))
 	if err != nil {
 		return jail.Command{}, err
 	}
-	env := map[string]string{"PATH": defaultPath, "HOME": u.home, "USER": u.name, "HOSTNAME": jail.Hostname}
+	env := map[string]string{"PATH": defaultPath, "HOME": u.Home, "USER": u.Name, "HOSTNAME": jail.Hostname}
 	if req.Pty != nil {
 		env["TERM"] = "xterm-256color"
 	}
 	maps.Copy(env, s.spec.Env)
 	maps.Copy(env, req.Env)
 	program := jail.Command{
-		Argv: req.Argv, Dir: s.absolute(req.Workdir), TTY: req.Pty != nil,
-		UID: u.uid, GID: u.gid, Groups: u.groups, OpenFiles: uint64(s.limits.OpenFiles),
+		Argv: req.Argv, Dir: files.Absolute(s.spec.Workdir, req.Workdir), TTY: req.Pty != nil,
+		UID: u.UID, GID: u.GID, Groups: u.Groups, OpenFiles: uint64(s.limits.OpenFiles),
 	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		program.Env = append(program.Env, name+"="+env[name])
@@ -288,18 +289,6 @@ func shellArguments(script string) []string {
 	}
 	argv[2] = `eval "set --; ` + whole + `"`
 	return argv
-}
-
-// absolute resolves name against the sandbox's working directory.
-func (s *Sandbox) absolute(name string) string {
-	switch dir := path.Join("/", s.spec.Workdir); {
-	case path.IsAbs(name):
-		return name
-	case name == "":
-		return dir
-	default:
-		return strings.TrimSuffix(dir, "/") + "/" + name // not cleaned: ".." may follow a link
-	}
 }
 
 // openPipes returns the command's ends, for the caller to close.
@@ -359,7 +348,7 @@ func gathersLines(terminal *os.File) bool {
 // Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (s *Sandbox) Input(ctx context.Context, req *api.InputRequest) error {
 	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) (err error) {
-		t, key := s.commands, keyOf("input", req.Target)
+		t, key := s.commands, req.Target.KeyFor("input")
 		err = s.AwaitWith(ctx, &req.Data, func() error {
 			err := s.Wake(ctx)
 			t.mu.Lock()
@@ -406,7 +395,7 @@ func (s *Sandbox) Signal(ctx context.Context, req *api.SignalRequest) error {
 		return api.Errorf(api.Invalid, "there is no signal %d", req.Signal)
 	}
 	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
-		return s.once(ctx, keyOf("signal", req.Target), func(r *run) error {
+		return s.once(ctx, req.Target.KeyFor("signal"), func(r *run) error {
 			if unix.Signal(req.Signal) == unix.SIGKILL {
 				return s.commands.killInside(s.life, r, c, false)
 			}
@@ -418,7 +407,7 @@ func (s *Sandbox) Signal(ctx context.Context, req *api.SignalRequest) error {
 // Resize sets the size of a command's terminal.
 func (s *Sandbox) Resize(ctx context.Context, req *api.ResizeRequest) error {
 	return s.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
-		return s.once(ctx, keyOf("resize", req.Target), func(*run) error {
+		return s.once(ctx, req.Target.KeyFor("resize"), func(*run) error {
 			s.commands.mu.Lock()
 			defer s.commands.mu.Unlock()
 			if !c.Info.Pty {
@@ -445,12 +434,4 @@ func (s *Sandbox) ListCommands(ctx context.Context) (running []*api.CommandInfo,
 		}
 	}
 	return running, nil
-}
-
-// keyOf keeps the keys of different calls apart.
-func keyOf(call string, target *api.Target) string {
-	if target.GetKey() == "" {
-		return ""
-	}
-	return call + " " + target.Key
 }

@@ -25,7 +25,7 @@ int main(int argc, char **argv) {
 }`
 	y := newYard(b)
 	parent := y.create(b, nil)
-	check(b, parent.WriteFile(b.Context(), &api.WriteFileRequest{Path: "/loop.c", Data: []byte(source)}))
+	check(b, parent.Files().WriteFile(b.Context(), &api.WriteFileRequest{Path: "/loop.c", Data: []byte(source)}))
 	parent.sh("gcc -w -O2 -o /loop /loop.c; echo 'main() {}' | gcc -w -static -xc -o /static -")
 	child := parent.replaceByChild(y)
 	for _, program := range []string{"/bin/true", "/static", "/bin/bash -c :", "/usr/bin/python3 -SIc pass"} {

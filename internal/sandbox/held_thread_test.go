@@ -44,7 +44,7 @@ int main(void) {
 func TestADebuggerDoesNotNoticeLendingItsThread(t *testing.T) {
 	y := newYard(t)
 	b := y.create(t, nil)
-	check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/hold.c", Data: []byte(holdsAChild)}))
+	check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/hold.c", Data: []byte(holdsAChild)}))
 	b.sh("cc -o /hold /hold.c")
 	b.must(&api.ExecRequest{Target: key("k"), Background: true, Argv: []string{"/hold"}})
 	b.sh("until [ -e /ready ]; do sleep 0.02; done")

@@ -25,8 +25,8 @@ var (
 func keepsNumbers(script string) func(*testing.T, *yard) {
 	return func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/numbers.py", Data: numbersScript}))
-		check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/sites.c", Data: sitesSource}))
+		check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/numbers.py", Data: numbersScript}))
+		check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/sites.c", Data: sitesSource}))
 		b.inFlight(&api.ExecRequest{Target: key("program"), Script: script})
 		for i := range *identityMoves {
 			time.Sleep(time.Duration(i%4) * 10 * time.Millisecond)

@@ -25,11 +25,11 @@ print(os.getresuid(), owner(os.fstat(memory)), os.waitid(os.P_PID, zombie, os.WE
 print(memoryview(pair[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)).cast("I")[1:].tolist())`
 			b.must(&api.ExecRequest{Target: key("k"), Argv: []string{"python3", "-c", program}, User: "65536:2147483648", KeepStdin: true, Background: true})
 			b.sh("until [ -e /tmp/ready ]; do sleep 0.02; done")
-			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/d/written", User: "100000:5"}))
+			check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/d/written", User: "100000:5"}))
 
 			b = b.replaceByChild(y)
 			equal(t, b.sh("echo b >>/d/f; stat -c %u:%g /d/*"), "197609:1516583083\n197609:1516583083\n100000:5\n")
-			stat, err := b.Stat(t.Context(), &api.PathRequest{Path: "/d/f"})
+			stat, err := b.Files().Stat(t.Context(), &api.PathRequest{Path: "/d/f"})
 			check(t, err)
 			equal(t, [2]uint32{stat.Info.Uid, stat.Info.Gid}, [2]uint32{197609, 1516583083})
 			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))

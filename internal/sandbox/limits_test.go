@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 )
 
 var limitTests = map[string]func(*testing.T, *yard){
@@ -68,7 +69,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 		if out := b.sh("! cat /dev/zero 2>&1 >/dev/shm/fill"); !strings.Contains(out, "No space left") {
 			t.Fatal(out)
 		}
-		wantKind(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/more", Data: make([]byte, maxWrite)}), api.LimitExceeded)
+		wantKind(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/more", Data: make([]byte, files.MaxWrite)}), api.LimitExceeded)
 		equal(t, b.sh("rm /dev/shm/fill; echo fine >/f; cat /f"), "fine\n")
 	},
 	"ResumingGivesNoEndlessDisk": func(t *testing.T, y *yard) {

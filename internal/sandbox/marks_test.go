@@ -119,16 +119,16 @@ func testMarks(t *testing.T, y *yard) {
 			b := napping(t)
 			b.sh("mkdir /out; echo old >/out/old")
 			b.freezeFor(stall.Fence, longFault)
-			check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/out/ours"}))
+			check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/out/ours"}))
 			read := func(name string, accept bool) error {
-				return b.ReadFile(t.Context(), &api.ReadFileRequest{Path: name, AcceptInterrupted: accept}, func([]byte) error { return nil })
+				return b.Files().ReadFile(t.Context(), &api.ReadFileRequest{Path: name, AcceptInterrupted: accept}, func([]byte) error { return nil })
 			}
 			stat := func(name string, accept bool) error {
-				_, err := b.Stat(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
+				_, err := b.Files().Stat(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
 				return err
 			}
 			list := func(name string, accept bool) error {
-				_, err := b.ListDir(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
+				_, err := b.Files().ListDir(t.Context(), &api.PathRequest{Path: name, AcceptInterrupted: accept})
 				return err
 			}
 			for _, call := range []struct {

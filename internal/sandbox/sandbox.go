@@ -18,6 +18,7 @@ import (
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -276,12 +277,13 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 		return err
 	}
 	s.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
+	workdir := files.Absolute(s.spec.Workdir, "")
 	if len(manifest.State) > 0 {
 		if len(state.Processes) == 0 { // only its files were saved
 			image = nil
 		}
 		if s.fromImage {
-			_ = s.files().makeDirs(s.absolute(""), rootUser, 0o755) // or else its commands say what is wrong
+			_ = s.rootFS().MakeWorkdir(workdir) // or else its commands say what is wrong
 		}
 		if err := s.launch(ctx, image, options); err != nil {
 			return err
@@ -292,7 +294,7 @@ func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapsh
 		}
 		return nil
 	}
-	if err := s.files().furnish(s.absolute("")); err != nil {
+	if err := s.rootFS().Furnish(workdir); err != nil {
 		return err
 	}
 	return s.launch(ctx, nil, options)
@@ -454,28 +456,6 @@ func (s *Sandbox) WrittenBytes() uint64 {
 	return 0
 }
 
-// DiskBytes is Usage().DiskBytes at a fraction of the cost.
-func (s *Sandbox) DiskBytes() uint64 {
-	if d := s.currentDisk(); d != nil {
-		return uint64(d.Used())
-	}
-	return 0
-}
-
-// Footprint is what its files mean for the host's disk.
-func (s *Sandbox) Footprint() disk.Footprint {
-	if d := s.currentDisk(); d != nil {
-		footprint := d.Footprint()
-		s.noteFiles(footprint.Used)
-		if spare := s.spareDisk(); spare != nil {
-			more := spare.Footprint()
-			footprint.Taken, footprint.Owed, footprint.Dirty = footprint.Taken+more.Taken, footprint.Owed+more.Owed, footprint.Dirty+more.Dirty
-		}
-		return footprint
-	}
-	return disk.Footprint{}
-}
-
 // CaptureBytes is about the most that capturing it now would write to scratch.
 func (s *Sandbox) CaptureBytes() uint64 { return s.PrivateBytes() + s.OffloadedBytes() + s.DiskBytes() }
 
@@ -485,36 +465,6 @@ func (s *Sandbox) OffloadedBytes() uint64 {
 		return r.memory.OffloadedBytes()
 	}
 	return 0
-}
-
-// WriteBack frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
-// It gives way to a call: a file that we hold open would keep its room on the disk after the call has deleted it.
-func (s *Sandbox) WriteBack() {
-	ctx, finish := s.untilCalled(context.Background())
-	defer finish()
-	if d := s.currentDisk(); d != nil && ctx.Err() == nil {
-		d.WriteBack(ctx)
-	}
-}
-
-// DropNames frees the kernel's records of the files that the sandbox has looked at.
-func (s *Sandbox) DropNames() {
-	if d := s.currentDisk(); d != nil {
-		d.DropNames()
-	}
-}
-
-// DropCache frees the page cache of the large inherited files that only this sandbox has.
-func (s *Sandbox) DropCache(ctx context.Context) {
-	if d := s.currentDisk(); d != nil {
-		d.Lower().DropCache(ctx)
-	}
-}
-
-func (s *Sandbox) currentDisk() *disk.Disk {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.disk
 }
 
 // Usage measures the sandbox without waking it.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -55,7 +56,7 @@ func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 			return err
 		},
 		"OfAFileCall": func(b box) error {
-			return b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/large", Data: []byte("x"), Keep: true})
+			return b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/large", Data: []byte("x"), Keep: true})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,7 +124,7 @@ func testTheDaemonsSignalsLeaveItsCopyUpAlone(t *testing.T, y *yard) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		thread <- unix.Gettid()
-		f, err := b.files().create("/large", 0, user{})
+		f, err := b.rootFS().Create("/large", 0, files.User{})
 		if err == nil {
 			err = f.Close()
 		}

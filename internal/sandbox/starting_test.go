@@ -46,7 +46,7 @@ func TestStubsAtAStart(t *testing.T) {
 
 	t.Run("AProgramThatIsCapturedBeforeItBeginsIsShownConstantNumbers", func(t *testing.T) {
 		b := top.create(t, nil)
-		check(t, b.WriteFile(t.Context(), &api.WriteFileRequest{Path: "/held.c", Data: []byte(heldAtItsStart)}))
+		check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/held.c", Data: []byte(heldAtItsStart)}))
 		b.sh("gcc -w -o /held /held.c; gcc -w -static -o /static /held.c")
 		// A start has the call that is reported, an mmap for each page, and that call again.
 		for _, program := range []string{"/held", "/static"} {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 )
 
 // untried returns a host that never has room for a trial.
@@ -182,7 +183,7 @@ deleted.write(b"x" * (30 << 20))
 os.unlink("/deleted")`)
 		b.parkWhenIdle()
 		// From outside, since no program is known that can.
-		ballast, err := b.files().create("/ballast", 0, rootUser)
+		ballast, err := b.rootFS().Create("/ballast", 0, files.User{})
 		check(t, err)
 		check(t, unix.Fallocate(int(ballast.Fd()), 0, 0, 45<<20))
 		wantKind(t, b.Wake(t.Context()), api.Incompatible)

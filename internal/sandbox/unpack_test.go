@@ -68,7 +68,7 @@ func TestArchives(t *testing.T) {
 			b := y.create(t, nil)
 			b.sh("mkdir /app /tests; printf old >/app/out; " + c.before)
 			b = y.start(t, b.snapshot(), Options{Child: true}) // in which all that is inherited, as the image is
-			wantKind(t, b.WriteArchive(t.Context(), &api.WriteArchiveRequest{Path: []byte(c.path), Links: c.links, Tar: tarOf(t, c.entries...)}), c.kind)
+			wantKind(t, b.Files().WriteArchive(t.Context(), &api.WriteArchiveRequest{Path: []byte(c.path), Links: c.links, Tar: tarOf(t, c.entries...)}), c.kind)
 			equal(t, b.sh("cat /app/out; printf ' '; "+c.then), c.want)
 		})
 	}
@@ -91,9 +91,9 @@ python3 -c 'import os; print([(k, os.getxattr(n, k)) for n in "fd" for k in sort
 			b.sh(prepare)
 			b = b.move(y)
 			var packed bytes.Buffer
-			check(t, b.ReadArchive(t.Context(), &api.PathRequest{Path: "/from"}, func(p []byte) error { packed.Write(p); return nil }))
+			check(t, b.Files().ReadArchive(t.Context(), &api.PathRequest{Path: "/from"}, func(p []byte) error { packed.Write(p); return nil }))
 			req := &api.WriteArchiveRequest{Path: []byte("/to"), Tar: packed.Bytes(), KeepOwners: true}
-			check(t, b.WriteArchive(t.Context(), req))
+			check(t, b.Files().WriteArchive(t.Context(), req))
 			b.sh("touch -r /from/d /to/d") // a client sends directories again
 			want := b.sh("cd /from" + describe)
 			equal(t, b.sh("cd /to"+describe), want)

@@ -1,4 +1,4 @@
-package sandbox
+package files
 
 import (
 	"encoding/binary"
@@ -26,7 +26,7 @@ func isCopiedXattr(key string) bool {
 	return key == capabilityXattr || isACL(key) || strings.HasPrefix(key, "user.") && !strings.HasPrefix(key, "user.overlay.")
 }
 
-func (root rootFS) outerXattr(key string, value []byte) []byte {
+func (root Root) outerXattr(key string, value []byte) []byte {
 	if key == capabilityXattr && len(value) >= capabilitySize {
 		value = binary.LittleEndian.AppendUint32(value[:capabilitySize], root.ids.Outer(0))
 		value[capabilityRevision] = 3
@@ -34,7 +34,7 @@ func (root rootFS) outerXattr(key string, value []byte) []byte {
 	return mapACL(key, value, root.ids.Outer)
 }
 
-func (root rootFS) innerXattr(key string, value []byte) []byte {
+func (root Root) innerXattr(key string, value []byte) []byte {
 	if key == capabilityXattr && len(value) >= capabilitySize {
 		value = value[:capabilitySize]
 		value[capabilityRevision] = 2
@@ -57,7 +57,7 @@ func mapACL(key string, value []byte, mapID func(uint32) uint32) []byte {
 }
 
 // xattrRecords returns those of an open file as PAX records.
-func (root rootFS) xattrRecords(fd int) (map[string]string, error) {
+func (root Root) xattrRecords(fd int) (map[string]string, error) {
 	size, err := unix.Flistxattr(fd, nil)
 	if size <= 0 || err != nil {
 		return nil, nil // a tree without any does not answer

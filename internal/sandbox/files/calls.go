@@ -1,4 +1,4 @@
-package sandbox
+package files
 
 import (
 	"cmp"
@@ -19,88 +19,35 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 const (
-	maxWrite   = 8 << 20
+	// MaxWrite is the most bytes that one call carries.
+	MaxWrite   = 8 << 20
 	readPiece  = 1 << 20
 	maxEntries = 100_000
 	maxListing = 32 << 20
 )
 
 // onDisk resolves a call's path, and refuses those that programs see on another file system.
-func (s *Sandbox) onDisk(name string) (string, error) {
+func (c *Calls) onDisk(name string) (string, error) {
 	if name == "" || len(name) >= unix.PathMax {
 		return "", api.Errorf(api.Invalid, "a path must have between 1 and %d bytes", unix.PathMax-1)
 	}
-	name = s.absolute(name)
+	name = Absolute(c.Workdir, name)
 	if isOffDisk(path.Clean(name)) {
 		return "", errOffDisk(name)
 	}
 	return name, nil
 }
 
-// fileCall runs f on an absolute path, once for each key that is not empty. lastFlag is O_NOFOLLOW if f leaves a link at the end alone.
-func (s *Sandbox) fileCall(ctx context.Context, key, name string, lastFlag int, f func(root rootFS, name string) error) error {
-	name, err := s.onDisk(name)
-	if err != nil {
-		return err
-	}
-	return s.call(ctx, func(ctx context.Context) error {
-		if err := s.catchUp(ctx); err != nil {
-			return err
-		}
-		return s.once(ctx, key, func(*run) error {
-			err := s.files().checkLinks(name, lastFlag)
-			if err == nil {
-				err = f(s.files(), name)
-			}
-			if errors.Is(err, unix.EIO) {
-				err = cmp.Or(s.findDamage(ctx, name), err)
-			}
-			return cmp.Or(s.checkDisk(), fileError(name, err))
-		})
-	})
-}
-
-// checkDisk ends a sandbox whose disk has lost a write: it may have read wrong bytes since.
-func (s *Sandbox) checkDisk() error {
-	for _, d := range []*disk.Disk{s.currentDisk(), s.spareDisk()} {
-		if d == nil {
-			continue
-		}
-		switch err := d.Err(); {
-		case errors.Is(err, disk.ErrDamaged):
-			s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped: %v", disk.ErrDamaged))
-		case errors.Is(err, disk.ErrExhausted): // by its own doing
-			s.end(api.Errorf(api.LimitExceeded, "the sandbox was stopped: %v", err))
-		default:
-			continue
-		}
-		return s.Err()
-	}
-	return nil
-}
-
-// reviewDiskLocked comes before a command's result, or the table, leaves. It is harm for a failure that the kernel has told a program.
-func (t *commands) reviewDiskLocked() {
-	const reason = "its host's disk failed a read or a write"
-	for _, d := range []*disk.Disk{t.sandbox.currentDisk(), t.sandbox.spareDisk()} {
-		if d != nil && d.TakeFailure() {
-			t.sandbox.stalls.Interrupt(reason)
-			t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
-		}
-	}
-}
-
 // findDamage says whether an EIO, which is all that FUSE can tell us, means that a file is corrupt.
-func (s *Sandbox) findDamage(ctx context.Context, name string) error {
-	chunks := s.rt.cfg.Chunks
-	entry, err := snapshot.Lookup(ctx, chunks, s.tree, strings.TrimPrefix(path.Clean(name), "/"))
+func (c *Calls) findDamage(ctx context.Context, name string) error {
+	chunks := c.Chunks
+	entry, err := snapshot.Lookup(ctx, chunks, c.Tree, strings.TrimPrefix(path.Clean(name), "/"))
 	var refs []pack.Ref
 	if err == nil {
 		refs, err = entry.Data.Refs(ctx, chunks, 0, entry.Data.Size())
@@ -115,16 +62,16 @@ func (s *Sandbox) findDamage(ctx context.Context, name string) error {
 }
 
 // ReadFile sends a regular file's bytes in pieces, which send may keep.
-func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send func([]byte) error) error {
+func (c *Calls) ReadFile(ctx context.Context, req *api.ReadFileRequest, send func([]byte) error) error {
 	if req.Received > req.Offset {
 		return api.Errorf(api.Invalid, "%d bytes cannot have come before offset %d", req.Received, req.Offset)
 	}
-	defer s.beginCall()()
+	defer c.Sandbox.BeginCall()()
 	var f *os.File
 	var left uint64
-	defer func() { closeFile(f) }()
-	err := s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) (err error) {
-		if err := s.tellOfMarks("read", name, req.AcceptInterrupted); err != nil {
+	defer func() { _ = f.Close() }()
+	err := c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) (err error) {
+		if err := c.Sandbox.TellOfMarks("read", name, req.AcceptInterrupted); err != nil {
 			return err
 		}
 		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
@@ -139,7 +86,7 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 		for err == nil && left > 0 {
 			piece := make([]byte, min(left, readPiece))
 			var n int
-			err = s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(rootFS, string) (err error) {
+			err = c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(Root, string) (err error) {
 				if n, err = f.ReadAt(piece, int64(at)); errors.Is(err, io.EOF) {
 					left, err = uint64(n), nil
 				}
@@ -170,14 +117,14 @@ func (s *Sandbox) ReadFile(ctx context.Context, req *api.ReadFileRequest, send f
 }
 
 // WriteFile writes a regular file, and makes it and its parents if need be.
-func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) error {
-	if len(req.Data) > maxWrite || req.Offset > math.MaxInt64-maxWrite {
-		return api.Errorf(api.Invalid, "cannot write %d bytes at offset %d: one call writes at most %d", len(req.Data), req.Offset, maxWrite)
+func (c *Calls) WriteFile(ctx context.Context, req *api.WriteFileRequest) error {
+	if len(req.Data) > MaxWrite || req.Offset > math.MaxInt64-MaxWrite {
+		return api.Errorf(api.Invalid, "cannot write %d bytes at offset %d: one call writes at most %d", len(req.Data), req.Offset, MaxWrite)
 	}
 	// The pieces of one large file may share a key.
-	key := keyOf("write at "+strconv.FormatUint(req.Offset, 10), req.Target)
-	return s.fileCall(ctx, key, api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) error {
-		owner, err := root.lookUpUser(cmp.Or(req.User, s.spec.User))
+	key := req.Target.KeyFor("write at " + strconv.FormatUint(req.Offset, 10))
+	return c.call(ctx, key, api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) error {
+		owner, err := root.LookUpUser(cmp.Or(req.User, c.User))
 		if err != nil {
 			return err
 		}
@@ -185,19 +132,19 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 		if req.Keep {
 			flags = 0
 		}
-		defer s.watchCopy()()
-		f, err := root.create(name, flags, owner)
+		defer c.Sandbox.WatchCopy()()
+		f, err := root.Create(name, flags, owner)
 		if err != nil {
 			return err
 		}
-		if err := s.showReaders(ctx, f); err != nil {
+		if err := c.showReaders(ctx, f); err != nil {
 			return errors.Join(err, f.Close())
 		}
 		if _, err = f.WriteAt(req.Data, int64(req.Offset)); err == nil && req.Mode != 0 {
 			err = unix.Fchmod(int(f.Fd()), req.Mode&0o7777)
 		}
 		if err == nil && req.Chown && !req.Keep {
-			err = f.Chown(int(root.ids.Outer(owner.uid)), int(root.ids.Outer(owner.gid)))
+			err = f.Chown(int(root.ids.Outer(owner.UID)), int(root.ids.Outer(owner.GID)))
 		}
 		if err == nil && !req.Keep {
 			err = setMetadata(int(f.Fd()), req.Metadata)
@@ -207,28 +154,26 @@ func (s *Sandbox) WriteFile(ctx context.Context, req *api.WriteFileRequest) erro
 }
 
 // showReaders lets programs that have mapped an inherited file see what we are about to write to it. It needs the gate.
-func (s *Sandbox) showReaders(ctx context.Context, f *os.File) error {
+func (c *Calls) showReaders(ctx context.Context, f *os.File) error {
 	var st unix.Stat_t
-	if err := unix.Fstat(int(f.Fd()), &st); err != nil || snapshot.TreeInode(st.Ino) > s.tree.MaxIno() {
+	if err := unix.Fstat(int(f.Fd()), &st); err != nil || snapshot.TreeInode(st.Ino) > c.Tree.MaxIno() {
 		return err
 	}
-	r := s.current()
-	defer r.jail.Excuse()()
-	return r.processes.CopiedUp(ctx, snapshot.TreeInode(st.Ino))
+	return c.Sandbox.CopiedUp(ctx, snapshot.TreeInode(st.Ino))
 }
 
 // Stat describes a file, or a link itself.
-func (s *Sandbox) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
+func (c *Calls) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
 	res := &api.StatResponse{}
-	return res, s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(root rootFS, name string) error {
-		if err := s.tellOfMarks("stat", name, req.AcceptInterrupted); err != nil {
+	return res, c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(root Root, name string) error {
+		if err := c.Sandbox.TellOfMarks("stat", name, req.AcceptInterrupted); err != nil {
 			return err
 		}
 		fd, err := root.open(name, unix.O_PATH|unix.O_NOFOLLOW, 0)
 		if err != nil {
 			return err
 		}
-		defer closeAll(fd)
+		defer unix.Close(fd)
 		if res.Info, err = root.describeFile(fd, ""); err == nil {
 			res.Info.Name, res.Info.RawName = shownName(path.Base(name))
 		}
@@ -237,7 +182,7 @@ func (s *Sandbox) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResp
 }
 
 // describeFile describes an entry of the directory fd, or fd itself if name is empty.
-func (root rootFS) describeFile(fd int, name string) (*api.FileInfo, error) {
+func (root Root) describeFile(fd int, name string) (*api.FileInfo, error) {
 	var st unix.Stat_t
 	if err := unix.Fstatat(fd, name, &st, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH); err != nil {
 		return nil, err
@@ -266,10 +211,10 @@ func shownName(name string) (text string, raw []byte) {
 }
 
 // ListDir describes a directory's entries, sorted by name.
-func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirResponse, error) {
+func (c *Calls) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirResponse, error) {
 	res := &api.ListDirResponse{}
-	return res, s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) error {
-		if err := s.tellOfMarks("list", name, req.AcceptInterrupted); err != nil {
+	return res, c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) error {
+		if err := c.Sandbox.TellOfMarks("list", name, req.AcceptInterrupted); err != nil {
 			return err
 		}
 		fd, err := root.open(name, unix.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -277,7 +222,7 @@ func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListD
 			return err
 		}
 		dir := os.NewFile(uintptr(fd), name)
-		defer closeFile(dir)
+		defer dir.Close()
 		names, err := dir.Readdirnames(maxEntries + 1)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
@@ -302,9 +247,9 @@ func (s *Sandbox) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListD
 }
 
 // MakeDir makes a directory and its parents. One that exists is no error.
-func (s *Sandbox) MakeDir(ctx context.Context, req *api.PathRequest) error {
-	return s.fileCall(ctx, keyOf("mkdir", req.Target), api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) error {
-		owner, err := root.lookUpUser(cmp.Or(req.User, s.spec.User))
+func (c *Calls) MakeDir(ctx context.Context, req *api.PathRequest) error {
+	return c.call(ctx, req.Target.KeyFor("mkdir"), api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) error {
+		owner, err := root.LookUpUser(cmp.Or(req.User, c.User))
 		if err != nil {
 			return err
 		}
@@ -313,19 +258,19 @@ func (s *Sandbox) MakeDir(ctx context.Context, req *api.PathRequest) error {
 }
 
 // Remove removes a file, or a directory with all that is in it.
-func (s *Sandbox) Remove(ctx context.Context, req *api.PathRequest) error {
-	return s.fileCall(ctx, keyOf("remove", req.Target), api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(root rootFS, name string) error {
+func (c *Calls) Remove(ctx context.Context, req *api.PathRequest) error {
+	return c.call(ctx, req.Target.KeyFor("remove"), api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(root Root, name string) error {
 		return root.inParent(name, func(dir int, base string) error { return removeAll(dir, base, 0) })
 	})
 }
 
 // Move renames a file or directory, over any file at the new name.
-func (s *Sandbox) Move(ctx context.Context, req *api.MoveRequest) error {
-	to, err := s.onDisk(api.JoinPath(req.To, req.RawTo))
+func (c *Calls) Move(ctx context.Context, req *api.MoveRequest) error {
+	to, err := c.onDisk(api.JoinPath(req.To, req.RawTo))
 	if err != nil {
 		return err
 	}
-	return s.fileCall(ctx, keyOf("move", req.Target), api.JoinPath(req.From, req.RawFrom), unix.O_NOFOLLOW, func(root rootFS, from string) error {
+	return c.call(ctx, req.Target.KeyFor("move"), api.JoinPath(req.From, req.RawFrom), unix.O_NOFOLLOW, func(root Root, from string) error {
 		if err := root.checkLinks(to, unix.O_NOFOLLOW); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package sandbox
+package files
 
 import (
 	"archive/tar"
@@ -21,9 +21,9 @@ const maxPackedBytes = 64 << 20
 
 // A packer holds the gate for one look or one piece at a time, and never while it sends.
 type packer struct {
-	sandbox *Sandbox
-	top     string // with no link in it
-	out     *tar.Writer
+	calls *Calls
+	top   string // with no link in it
+	out   *tar.Writer
 	// firstNames has those of files with several, by inode.
 	firstNames map[uint64]string
 	held       int // the bytes of names
@@ -34,12 +34,12 @@ type sendWriter func([]byte) error
 func (send sendWriter) Write(p []byte) (int, error) { return len(p), send(slices.Clone(p)) }
 
 // ReadArchive sends a tar in pieces, which send may keep.
-func (s *Sandbox) ReadArchive(ctx context.Context, req *api.PathRequest, send func([]byte) error) error {
-	defer s.beginCall()()
+func (c *Calls) ReadArchive(ctx context.Context, req *api.PathRequest, send func([]byte) error) error {
+	defer c.Sandbox.BeginCall()()
 	pieces := bufio.NewWriterSize(sendWriter(send), readPiece)
-	p := &packer{sandbox: s, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}}
-	err := s.fileCall(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root rootFS, name string) (err error) {
-		if err := s.tellOfMarks("pack", name, req.AcceptInterrupted); err != nil {
+	p := &packer{calls: c, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}}
+	err := c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) (err error) {
+		if err := c.Sandbox.TellOfMarks("pack", name, req.AcceptInterrupted); err != nil {
 			return err
 		}
 		p.top, err = root.resolve(name, 0)
@@ -65,11 +65,11 @@ func (p *packer) add(ctx context.Context, name string) error {
 	var h *tar.Header
 	var f *os.File
 	var children []string
-	defer func() { closeFile(f) }()
-	err := p.sandbox.fileCall(ctx, "", whole, unix.O_NOFOLLOW, func(root rootFS, _ string) (err error) {
+	defer func() { _ = f.Close() }()
+	err := p.calls.call(ctx, "", whole, unix.O_NOFOLLOW, func(root Root, _ string) (err error) {
 		if h, f, err = p.open(root, whole, name); err == nil && h != nil && h.Typeflag == tar.TypeDir {
 			children, err = p.list(f)
-			closeFile(f) // a deep tree would hold many
+			_ = f.Close() // a deep tree would hold many
 			f = nil
 		}
 		return err
@@ -82,9 +82,9 @@ func (p *packer) add(ctx context.Context, name string) error {
 	}
 	for left := h.Size; left > 0; left -= readPiece {
 		piece := make([]byte, min(left, readPiece))
-		err := p.sandbox.fileCall(ctx, "", whole, unix.O_NOFOLLOW, func(rootFS, string) error {
+		err := p.calls.call(ctx, "", whole, unix.O_NOFOLLOW, func(Root, string) error {
 			_, err := io.ReadFull(f, piece)
-			if isAny(err, io.EOF, io.ErrUnexpectedEOF) {
+			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 				return api.Errorf(api.Interrupted, "%s has shrunk while it was being read", whole)
 			}
 			return err
@@ -131,7 +131,7 @@ func (p *packer) list(dir *os.File) (all []string, _ error) {
 }
 
 // open returns no header for a socket or a device, and a file only for a directory or for contents.
-func (p *packer) open(root rootFS, whole, name string) (h *tar.Header, f *os.File, err error) {
+func (p *packer) open(root Root, whole, name string) (h *tar.Header, f *os.File, err error) {
 	st, target, err := root.look(whole)
 	if err != nil {
 		return nil, nil, err

@@ -1,4 +1,4 @@
-package sandbox
+package files
 
 import (
 	"errors"
@@ -24,17 +24,17 @@ func errOffDisk(name string) error {
 }
 
 // openExact fails with ELOOP rather than follow a link.
-func (root rootFS) openExact(name string, flags int) (int, error) {
+func (root Root) openExact(name string, flags int) (int, error) {
 	return root.openHow(name, flags, 0, unix.RESOLVE_NO_SYMLINKS)
 }
 
 // look describes what has a name with no link before it. target is set for a link.
-func (root rootFS) look(name string) (st unix.Stat_t, target string, err error) {
+func (root Root) look(name string) (st unix.Stat_t, target string, err error) {
 	fd, err := root.openExact(name, unix.O_PATH|unix.O_NOFOLLOW)
 	if err != nil {
 		return st, "", err
 	}
-	defer closeAll(fd)
+	defer unix.Close(fd)
 	if err = unix.Fstat(fd, &st); err != nil || st.Mode&unix.S_IFMT != unix.S_IFLNK {
 		return st, "", err
 	}
@@ -45,7 +45,7 @@ func (root rootFS) look(name string) (st unix.Stat_t, target string, err error) 
 
 // resolve returns the clean path, with no link in it, that an absolute one leads to. What cannot be looked at is taken
 // for a directory. lastFlag is O_NOFOLLOW to leave a link at the end alone.
-func (root rootFS) resolve(name string, lastFlag int) (string, error) {
+func (root Root) resolve(name string, lastFlag int) (string, error) {
 	done, rest := "/", strings.Split(name, "/")
 	for links := 0; len(rest) > 0; {
 		next := path.Join(done, rest[0])
@@ -67,10 +67,10 @@ func (root rootFS) resolve(name string, lastFlag int) (string, error) {
 }
 
 // checkLinks refuses a path that links lead off the disk. A file call would use a file there that no program can see.
-func (root rootFS) checkLinks(name string, lastFlag int) error {
+func (root Root) checkLinks(name string, lastFlag int) error {
 	fd, err := root.openExact(name, unix.O_PATH|lastFlag)
 	if err == nil {
-		closeAll(fd)
+		unix.Close(fd)
 	}
 	if !errors.Is(err, unix.ELOOP) {
 		return nil // the call meets any other failure itself

@@ -1,4 +1,4 @@
-package sandbox
+package files
 
 import (
 	"archive/tar"
@@ -28,10 +28,10 @@ const coarseTick = 10 * time.Millisecond
 // that plants one meanwhile can make the call fail, but cannot lead it elsewhere. See journal/copies.md.
 type unpacker struct {
 	*api.WriteArchiveRequest
-	sandbox *Sandbox
-	root    rootFS
-	top     string
-	owner   user
+	calls *Calls
+	root  Root
+	top   string
+	owner User
 	// dirs has the real paths of the directories so far, by their entries' names, and made those that are new.
 	dirs  map[string]string
 	made  map[string]bool
@@ -42,23 +42,23 @@ type unpacker struct {
 var errLeavesDisk = errors.New("off the disk")
 
 // WriteArchive unpacks a tar.
-func (s *Sandbox) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) error {
-	if len(req.Tar) > maxWrite {
-		return api.Errorf(api.Invalid, "one call unpacks at most %d bytes", maxWrite)
+func (c *Calls) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) error {
+	if len(req.Tar) > MaxWrite {
+		return api.Errorf(api.Invalid, "one call unpacks at most %d bytes", MaxWrite)
 	}
-	return s.fileCall(ctx, keyOf("unpack", req.Target), string(req.Path), unix.O_NOFOLLOW, func(root rootFS, top string) error {
-		owner, err := root.lookUpUser(cmp.Or(req.User, s.spec.User))
+	return c.call(ctx, req.Target.KeyFor("unpack"), string(req.Path), unix.O_NOFOLLOW, func(root Root, top string) error {
+		owner, err := root.LookUpUser(cmp.Or(req.User, c.User))
 		if err != nil {
 			return err
 		}
-		defer s.watchCopy()()
-		u := &unpacker{WriteArchiveRequest: req, sandbox: s, root: root, top: top, owner: owner, dirs: map[string]string{}, made: map[string]bool{}}
+		defer c.Sandbox.WatchCopy()()
+		u := &unpacker{WriteArchiveRequest: req, calls: c, root: root, top: top, owner: owner, dirs: map[string]string{}, made: map[string]bool{}}
 		return u.unpack(ctx)
 	})
 }
 
 func (u *unpacker) unpack(ctx context.Context) error {
-	entries, room := tar.NewReader(bytes.NewReader(u.Tar)), int64(maxWrite)
+	entries, room := tar.NewReader(bytes.NewReader(u.Tar)), int64(MaxWrite)
 	for {
 		h, err := entries.Next()
 		if errors.Is(err, io.EOF) {
@@ -68,7 +68,7 @@ func (u *unpacker) unpack(ctx context.Context) error {
 		}
 		name := path.Clean(h.Name)
 		if room -= h.Size; room < 0 || !filepath.IsLocal(h.Name) {
-			return api.Errorf(api.Invalid, "%.200q is outside the archive, or takes its contents past %d bytes", h.Name, maxWrite)
+			return api.Errorf(api.Invalid, "%.200q is outside the archive, or takes its contents past %d bytes", h.Name, MaxWrite)
 		}
 		if u.links = 0; h.Typeflag == tar.TypeDir {
 			err = u.putDir(name, h)
@@ -89,7 +89,7 @@ func (u *unpacker) unpack(ctx context.Context) error {
 
 // follows reports whether a link is trusted. Making one, or moving one, sets its ctime.
 func (u *unpacker) follows(link *unix.Stat_t) bool {
-	return u.Links == api.WriteArchiveRequest_FOLLOW || time.Unix(link.Ctim.Unix()).Before(u.sandbox.leftImage.Add(-coarseTick))
+	return u.Links == api.WriteArchiveRequest_FOLLOW || time.Unix(link.Ctim.Unix()).Before(u.calls.LeftImage.Add(-coarseTick))
 }
 
 func (u *unpacker) replacesAll() bool { return u.Links == api.WriteArchiveRequest_REPLACE }
@@ -149,7 +149,7 @@ func (u *unpacker) enter(parent, base string, mayReplace bool) (string, error) {
 		return "", unix.ENOTDIR
 	}
 	return name, u.inParent(name, func(dir int, base string) error {
-		if err := unix.Unlinkat(dir, base, 0); err != nil && !isAny(err, unix.ENOENT, unix.EISDIR) {
+		if err := unix.Unlinkat(dir, base, 0); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EISDIR) {
 			return err
 		}
 		if err := unix.Mkdirat(dir, base, 0o700); errors.Is(err, unix.EEXIST) {
@@ -167,7 +167,7 @@ func (u *unpacker) withDir(name string, f func(fd int) error) error {
 	if err != nil {
 		return err
 	}
-	defer closeAll(fd)
+	defer unix.Close(fd)
 	return f(fd)
 }
 
@@ -180,7 +180,7 @@ func (u *unpacker) inParent(name string, f func(dir int, base string) error) err
 	if err != nil {
 		return err
 	}
-	defer closeAll(dir)
+	defer unix.Close(dir)
 	if name == "/" || u.root.isMountPoint(dir, path.Base(name)) {
 		return unix.EBUSY
 	}
@@ -297,12 +297,12 @@ func (u *unpacker) carryOn(ctx context.Context, dir int, base, record string, h 
 	if err != nil {
 		return err
 	}
-	defer closeAll(handle)
+	defer unix.Close(handle)
 	f, err := reopenRegular(handle, h.Name, unix.O_WRONLY)
 	if err != nil {
 		return err
 	}
-	if err = u.sandbox.showReaders(ctx, f); err == nil {
+	if err = u.calls.showReaders(ctx, f); err == nil {
 		err = u.write(f, int64(offset), h, content)
 	}
 	return errors.Join(err, f.Close())
@@ -339,14 +339,14 @@ func (u *unpacker) putSpecial(made error, dir int, base string, h *tar.Header) e
 		return made
 	}
 	owner := u.ownerOf(h)
-	err := unix.Fchownat(dir, base, int(u.root.ids.Outer(owner.uid)), int(u.root.ids.Outer(owner.gid)), unix.AT_SYMLINK_NOFOLLOW)
+	err := unix.Fchownat(dir, base, int(u.root.ids.Outer(owner.UID)), int(u.root.ids.Outer(owner.GID)), unix.AT_SYMLINK_NOFOLLOW)
 	if err == nil && h.Typeflag != tar.TypeSymlink {
 		err = unix.Fchmodat(dir, base, uint32(h.Mode&0o7777), unix.AT_SYMLINK_NOFOLLOW)
 	}
 	return cmp.Or(err, setTime(dir, base, h.ModTime))
 }
 
-func (u *unpacker) ownerOf(h *tar.Header) user {
+func (u *unpacker) ownerOf(h *tar.Header) User {
 	if !u.KeepOwners {
 		return u.owner
 	}
@@ -357,7 +357,7 @@ func (u *unpacker) ownerOf(h *tar.Header) user {
 		}
 		return uint32(id)
 	}
-	return user{uid: id(h.Uid), gid: id(h.Gid)}
+	return User{UID: id(h.Uid), GID: id(h.Gid)}
 }
 
 // describe gives an open file all that its header says. Changing the owner clears capabilities, so that comes first.

@@ -1,4 +1,4 @@
-package sandbox
+package files
 
 import (
 	"errors"
@@ -8,7 +8,6 @@ import (
 	"os"
 	"path"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -24,11 +23,11 @@ import (
 // maxDepth bounds the descriptors that one recursive call holds.
 const maxDepth = 256
 
-// A rootFS is the descriptor of a sandbox's disk as the daemon sees it: ids are
+// A Root is the descriptor of a sandbox's disk as the daemon sees it: ids are
 // the sandbox's own, and nothing is mounted on it, so /proc and /dev are out of
 // reach. Programs may change it under us at any moment. Every path is therefore
 // resolved by the kernel, confined to the root, and then used by descriptor.
-type rootFS struct {
+type Root struct {
 	fd int
 	// ids is how the sandbox's ids appear on it: unchanged, unless it has an owner.
 	ids tracee.IDMap
@@ -36,20 +35,20 @@ type rootFS struct {
 
 var unchangedIDs = tracee.ParseIDMap(fmt.Sprint(0, 0, jail.AllIDs))
 
-// files needs the gate.
-func (s *Sandbox) files() rootFS {
-	root := rootFS{fd: int(s.root.Fd()), ids: unchangedIDs}
-	if s.owner != nil {
-		root.ids = s.owner.IDs()
+// NewRoot is for a mount of a disk, which must stay open. owner is nil unless the disk's layers are mapped.
+func NewRoot(mount *os.File, owner *jail.Owner) Root {
+	root := Root{fd: int(mount.Fd()), ids: unchangedIDs}
+	if owner != nil {
+		root.ids = owner.IDs()
 	}
 	return root
 }
 
-func (root rootFS) open(name string, flags int, mode uint32) (int, error) {
+func (root Root) open(name string, flags int, mode uint32) (int, error) {
 	return root.openHow(name, flags, mode, 0)
 }
 
-func (root rootFS) openHow(name string, flags int, mode uint32, resolve uint64) (int, error) {
+func (root Root) openHow(name string, flags int, mode uint32, resolve uint64) (int, error) {
 	how := unix.OpenHow{
 		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(mode),
 		Resolve: resolve | unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | unix.RESOLVE_NO_XDEV,
@@ -58,12 +57,12 @@ func (root rootFS) openHow(name string, flags int, mode uint32, resolve uint64) 
 }
 
 // openRegular looks before it opens, since merely opening a FIFO has effects.
-func (root rootFS) openRegular(name string, flags int) (*os.File, error) {
+func (root Root) openRegular(name string, flags int) (*os.File, error) {
 	handle, err := root.open(name, unix.O_PATH, 0)
 	if err != nil {
 		return nil, err
 	}
-	defer closeAll(handle)
+	defer unix.Close(handle)
 	return reopenRegular(handle, name, flags)
 }
 
@@ -87,7 +86,7 @@ func reopenRegular(handle int, name string, flags int) (*os.File, error) {
 	}
 	// Package os would offer a non-blocking file to the poller.
 	if err := unix.SetNonblock(fd, false); err != nil {
-		closeAll(fd)
+		unix.Close(fd)
 		return nil, err
 	}
 	return os.NewFile(uintptr(fd), name), nil
@@ -107,7 +106,7 @@ func openUndisturbed(name string, flags int) (int, error) {
 }
 
 // inParent calls f with the directory that holds name, and name's last part.
-func (root rootFS) inParent(name string, f func(dir int, base string) error) error {
+func (root Root) inParent(name string, f func(dir int, base string) error) error {
 	parent, base := path.Split(strings.TrimRight(name, "/"))
 	if base == "" || base == "." || base == ".." {
 		return unix.EINVAL
@@ -116,7 +115,7 @@ func (root rootFS) inParent(name string, f func(dir int, base string) error) err
 	if err != nil {
 		return err
 	}
-	defer closeAll(dir)
+	defer unix.Close(dir)
 	if root.isMountPoint(dir, base) {
 		return unix.EBUSY
 	}
@@ -125,7 +124,7 @@ func (root rootFS) inParent(name string, f func(dir int, base string) error) err
 
 // isMountPoint goes by inode, since a link can lead anywhere. The kernel would let us remove what is mounted
 // on only in the jail, and unmount it there.
-func (root rootFS) isMountPoint(dir int, base string) bool {
+func (root Root) isMountPoint(dir int, base string) bool {
 	parent, ok := ".", base == "dev" || base == "proc" || base == "sys"
 	if devices.IsMountPoint(base) {
 		parent, ok = "dev", true
@@ -136,10 +135,10 @@ func (root rootFS) isMountPoint(dir int, base string) bool {
 }
 
 // makeDirs makes a directory and its missing parents.
-func (root rootFS) makeDirs(name string, owner user, mode uint32) error {
+func (root Root) makeDirs(name string, owner User, mode uint32) error {
 	dir, err := root.open(name, unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err == nil {
-		closeAll(dir)
+		unix.Close(dir)
 	}
 	if !errors.Is(err, unix.ENOENT) {
 		return err
@@ -156,26 +155,26 @@ func (root rootFS) makeDirs(name string, owner user, mode uint32) error {
 		if err != nil {
 			return err
 		}
-		defer closeAll(made)
+		defer unix.Close(made)
 		return root.own(made, owner, mode)
 	})
-	if isAny(err, unix.EEXIST, unix.EINVAL) { // made meanwhile, or named by "." or ".."
+	if errors.Is(err, unix.EEXIST) || errors.Is(err, unix.EINVAL) { // made meanwhile, or named by "." or ".."
 		if dir, err = root.open(name, unix.O_PATH|unix.O_DIRECTORY, 0); err == nil {
-			closeAll(dir)
+			unix.Close(dir)
 		}
 	}
 	return err
 }
 
-func (root rootFS) own(fd int, owner user, mode uint32) error {
-	if err := unix.Fchown(fd, int(root.ids.Outer(owner.uid)), int(root.ids.Outer(owner.gid))); err != nil {
+func (root Root) own(fd int, owner User, mode uint32) error {
+	if err := unix.Fchown(fd, int(root.ids.Outer(owner.UID)), int(root.ids.Outer(owner.GID))); err != nil {
 		return err
 	}
 	return unix.Fchmod(fd, mode)
 }
 
-// create opens a regular file for writing, and makes it and its parents if need be.
-func (root rootFS) create(name string, flags int, owner user) (*os.File, error) {
+// Create opens a regular file for writing, and makes it and its parents if need be.
+func (root Root) Create(name string, flags int, owner User) (*os.File, error) {
 	f, err := root.openRegular(name, unix.O_WRONLY|flags)
 	if !errors.Is(err, unix.ENOENT) {
 		return f, err
@@ -191,7 +190,7 @@ func (root rootFS) create(name string, flags int, owner user) (*os.File, error) 
 		return nil, err
 	}
 	if err := root.own(fd, owner, 0o644); err != nil {
-		closeAll(fd)
+		unix.Close(fd)
 		return nil, err
 	}
 	return os.NewFile(uintptr(fd), name), nil
@@ -210,7 +209,7 @@ func removeAll(parent int, name string, depth int) error {
 		return err
 	}
 	dir := os.NewFile(uintptr(fd), name)
-	defer closeFile(dir)
+	defer dir.Close()
 	for {
 		children, err := dir.Readdirnames(64) // a directory may have millions
 		if errors.Is(err, io.EOF) {
@@ -226,13 +225,18 @@ func removeAll(parent int, name string, depth int) error {
 	}
 }
 
-// furnish gives a sandbox made from an image what a container engine would.
-func (root rootFS) furnish(workdir string) error {
+// MakeWorkdir makes the directory in which commands start.
+func (root Root) MakeWorkdir(workdir string) error {
+	return fileError(workdir, root.makeDirs(workdir, rootUser, 0o755))
+}
+
+// Furnish gives a sandbox made from an image what a container engine would.
+func (root Root) Furnish(workdir string) error {
 	if err := root.makeDirs("/tmp", rootUser, 0o1777); err != nil {
 		return err
 	}
-	if err := root.makeDirs(workdir, rootUser, 0o755); err != nil {
-		return fileError(workdir, err)
+	if err := root.MakeWorkdir(workdir); err != nil {
+		return err
 	}
 	for _, file := range [][2]string{
 		{"/etc/hostname", jail.Hostname + "\n"},
@@ -241,7 +245,7 @@ func (root rootFS) furnish(workdir string) error {
 	} {
 		// It may be a link into a /run that does not exist.
 		_ = root.inParent(file[0], func(dir int, base string) error { return unix.Unlinkat(dir, base, 0) })
-		f, err := root.create(file[0], unix.O_TRUNC, rootUser)
+		f, err := root.Create(file[0], unix.O_TRUNC, rootUser)
 		if err != nil {
 			return fileError(file[0], err)
 		}
@@ -251,73 +255,4 @@ func (root rootFS) furnish(workdir string) error {
 		}
 	}
 	return nil
-}
-
-type user struct {
-	name, home string
-	uid, gid   uint32
-	groups     []uint32
-}
-
-var rootUser = user{name: "root", home: "/root"}
-
-// lookUpUser understands "user" and "user:group", by name or number.
-func (root rootFS) lookUpUser(spec string) (user, error) {
-	if spec == "" || spec == "root" || spec == "0" {
-		return rootUser, nil
-	}
-	accounts, err := root.readTable("/etc/passwd", 6)
-	if err != nil {
-		return user{}, err
-	}
-	groups, err := root.readTable("/etc/group", 4)
-	if err != nil {
-		return user{}, err
-	}
-	name, group, hasGroup := strings.Cut(spec, ":")
-	u, uid, gid := user{name: name, home: "/"}, name, "0"
-	if i := slices.IndexFunc(accounts, func(f []string) bool { return f[0] == name || f[2] == name }); i >= 0 {
-		u.name, uid, gid, u.home = accounts[i][0], accounts[i][2], accounts[i][3], accounts[i][5]
-	}
-	if hasGroup {
-		gid = group
-	}
-	for _, f := range groups {
-		if hasGroup && f[0] == group {
-			gid = f[2]
-		}
-		if id, ok := parseID(f[2]); ok && !hasGroup && slices.Contains(strings.Split(f[3], ","), u.name) {
-			u.groups = append(u.groups, id)
-		}
-	}
-	var knownUser, knownGroup bool
-	u.uid, knownUser = parseID(uid)
-	u.gid, knownGroup = parseID(gid)
-	if !knownUser || !knownGroup {
-		return user{}, api.Errorf(api.Invalid, "the sandbox has no user %q", spec)
-	}
-	return u, nil
-}
-
-func parseID(s string) (uint32, bool) {
-	id, err := strconv.ParseUint(s, 10, 32)
-	return uint32(id), err == nil && id < jail.AllIDs
-}
-
-// readTable returns the lines of a file like /etc/passwd that have enough fields.
-func (root rootFS) readTable(name string, fields int) (table [][]string, err error) {
-	f, err := root.openRegular(name, unix.O_RDONLY)
-	if errors.Is(err, unix.ENOENT) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fileError(name, err)
-	}
-	defer closeFile(f)
-	text, err := io.ReadAll(io.LimitReader(f, 1<<20))
-	for line := range strings.SplitSeq(strings.ToValidUTF8(string(text), "?"), "\n") {
-		if row := strings.Split(line, ":"); len(row) >= fields {
-			table = append(table, row)
-		}
-	}
-	return table, fileError(name, err)
 }

@@ -1,0 +1,101 @@
+// Package files serves the calls on one sandbox's files: reading, writing, listing, and archives.
+//
+// Invariants:
+//   - The kernel resolves every path, confined to the sandbox's disk.
+//   - Nothing is sent to a client from within Sandbox.Call, so a slow client delays no capture.
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// A Sandbox is what file calls need of theirs.
+type Sandbox interface {
+	// BeginCall keeps it from counting as idle.
+	BeginCall() (end func())
+	// Call runs f while no capture can begin, and once for each key that is not empty. It gives a kind to an error that has none.
+	Call(ctx context.Context, key string, f func(context.Context, Root) error) error
+
+	// The rest are called from within Call.
+
+	// TellOfMarks fails if the caller has yet to learn that a background job may have been harmed.
+	TellOfMarks(kind, path string, accepted bool) error
+	// WatchCopy is for what may copy an inherited file up.
+	WatchCopy() (done func())
+	// CopiedUp has the programs that map an inherited file map its copy.
+	CopiedUp(ctx context.Context, inode uint64) error
+}
+
+// Calls are those of one sandbox. They are safe for concurrent use.
+type Calls struct {
+	Sandbox       Sandbox
+	User, Workdir string
+	// Tree has the files that the sandbox started with.
+	Tree   snapshot.Tree
+	Chunks *cache.Cache
+	// LeftImage is when it or an ancestor was started from an image.
+	LeftImage time.Time
+}
+
+// call runs f on an absolute path, once for each key that is not empty. lastFlag is O_NOFOLLOW if f leaves a link at the end alone.
+func (c *Calls) call(ctx context.Context, key, name string, lastFlag int, f func(root Root, name string) error) error {
+	name, err := c.onDisk(name)
+	if err != nil {
+		return err
+	}
+	return c.Sandbox.Call(ctx, key, func(ctx context.Context, root Root) error {
+		err := root.checkLinks(name, lastFlag)
+		if err == nil {
+			err = f(root, name)
+		}
+		if errors.Is(err, unix.EIO) {
+			err = cmp.Or(c.findDamage(ctx, name), err)
+		}
+		return fileError(name, err)
+	})
+}
+
+// Absolute resolves name against a sandbox's working directory.
+func Absolute(workdir, name string) string {
+	switch dir := path.Join("/", workdir); {
+	case path.IsAbs(name):
+		return name
+	case name == "":
+		return dir
+	default:
+		return strings.TrimSuffix(dir, "/") + "/" + name // not cleaned: ".." may follow a link
+	}
+}
+
+// fileError gives a kind to an error of a file call.
+func fileError(path string, err error) error {
+	var errno unix.Errno
+	if !errors.As(err, &errno) {
+		return err
+	}
+	kind := api.Invalid
+	switch errno {
+	case unix.ENOENT:
+		kind = api.NotFound
+	case unix.EEXIST, unix.ENOTEMPTY:
+		kind = api.AlreadyExists
+	case unix.ENOSPC, unix.EDQUOT, unix.EFBIG:
+		kind = api.LimitExceeded
+	case unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN, unix.EINTR, unix.ENOTCONN, unix.ESTALE:
+		kind = api.Unavailable
+	}
+	failure := api.FailureOf(api.Errorf(kind, "%s: %v", path, errno))
+	failure.Own = errno == unix.EAGAIN // a program has a lease on the file
+	return failure.Err()
+}

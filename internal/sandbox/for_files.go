@@ -1,0 +1,47 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/forkyard/forkyard/internal/sandbox/files"
+)
+
+// Files serves the calls on the sandbox's files.
+func (s *Sandbox) Files() *files.Calls {
+	return &files.Calls{
+		Sandbox: forFiles{s}, User: s.spec.User, Workdir: s.spec.Workdir,
+		Tree: s.tree, Chunks: s.rt.cfg.Chunks, LeftImage: s.leftImage,
+	}
+}
+
+// rootFS needs the gate.
+func (s *Sandbox) rootFS() files.Root { return files.NewRoot(s.root, s.owner) }
+
+// forFiles is a sandbox as package files sees it.
+type forFiles struct{ *Sandbox }
+
+func (s forFiles) BeginCall() (end func())  { return s.beginCall() }
+func (s forFiles) WatchCopy() (done func()) { return s.watchCopy() }
+
+func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, files.Root) error) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		if err := s.catchUp(ctx); err != nil {
+			return err
+		}
+		return s.once(ctx, key, func(*run) error {
+			err := f(ctx, s.rootFS())
+			return cmp.Or(s.checkDisk(), err)
+		})
+	})
+}
+
+func (s forFiles) TellOfMarks(kind, path string, accepted bool) error {
+	return s.tellOfMarks(kind, path, accepted)
+}
+
+func (s forFiles) CopiedUp(ctx context.Context, inode uint64) error {
+	r := s.current()
+	defer r.jail.Excuse()()
+	return r.processes.CopiedUp(ctx, inode)
+}
