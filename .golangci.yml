@@ -196,6 +196,16 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/egress
             - github.com/forkyard/forkyard/internal/sandbox/jail
             - github.com/forkyard/forkyard/internal/sandbox/tracee
+        memlimit:
+          files: ["**/internal/sandbox/memlimit/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/sandbox/cgroup
+            - github.com/forkyard/forkyard/internal/sandbox/jail
+            - github.com/forkyard/forkyard/internal/sandbox/pager
+            - github.com/forkyard/forkyard/internal/sandbox/process
         sandbox:
           files: ["**/internal/sandbox/*.go", "!$test", "!**/*test/*.go"]
           list-mode: lax

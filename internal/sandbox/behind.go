@@ -35,7 +35,7 @@ const (
 
 // A lateWork is what has been late in a sandbox.
 type lateWork struct {
-	// droppedNs is when dropCopies was last called.
+	// droppedNs is when noteCopiesDropped was last called.
 	droppedNs atomic.Int64
 
 	mu          sync.Mutex
@@ -76,11 +76,9 @@ func (s *Sandbox) noteLate(threads []seenThread) {
 	}
 }
 
-// dropCopies is for workers whose copies of paged memory do not fit the host. They must read those again, which is
+// noteCopiesDropped is for workers whose copies of paged memory do not fit the host. They must read those again, which is
 // too much like work for the meter to see all of it. So this sets the sandbox back, and our deadline counts as a timer too.
-func (s *Sandbox) dropCopies(r *run, drop func()) {
-	began := time.Now()
-	drop()
+func (s *Sandbox) noteCopiesDropped(r *run, began time.Time) {
 	s.stalls.SetBack(time.Since(began), copiesDropped)
 	s.late.droppedNs.Store(s.commands.now())
 	var threads []seenThread

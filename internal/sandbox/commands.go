@@ -13,6 +13,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -49,6 +50,7 @@ type commands struct {
 	log        commandLog
 	marks      []*Mark    // none of them ever changes
 	jail       *jail.Jail // nil when parked
+	limiter    *memlimit.Limiter
 	forks      forkCounts
 	debt       debt
 	// told has when each file call was last told of marks, and is not saved.
@@ -350,7 +352,7 @@ func (t *commands) kills() uint64 {
 	if t.jail == nil {
 		return 0
 	}
-	return t.jail.Cgroup().OOMKills() + t.sandbox.limitKills.Load()
+	return t.limiter.Kills()
 }
 
 // killsDuring counts those since c began, in any jail. The caller holds mu.

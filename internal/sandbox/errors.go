@@ -72,7 +72,7 @@ func (s *Sandbox) judgeRestore(r *run, occasion process.Occasion, err error, tro
 	switch killed := r.jail.Cgroup().OOMKills() > 0; {
 	case s.disk.Err() != nil || r.spare.Load() != nil && r.spare.Load().Err() != nil:
 		return api.Errorf(api.Unavailable, "its host has lost a write to the disk: %v", err)
-	case killed && (r.kills.FromOutside() || s.hostIsTooSmall() || r.allowance.fellShort()):
+	case killed && r.limiter.Loss() != nil:
 		return api.Errorf(api.Refused, "its host ran out of memory: %v", err)
 	case killed:
 		return s.outgrewLimit(occasion)
@@ -112,9 +112,9 @@ func (s *Sandbox) isOwnShortage(r *run, call *tracee.CallError) bool {
 func (s *Sandbox) outgrewLimit(occasion process.Occasion) error {
 	const text = "the snapshot's processes need more memory than the limit of %d MiB"
 	if occasion == process.Forking {
-		return api.Errorf(api.LimitExceeded, text, s.memoryLimit()>>20)
+		return api.Errorf(api.LimitExceeded, text, s.memoryLimit().Bytes()>>20)
 	}
-	return denial{api.Errorf(api.Unavailable, text, s.memoryLimit()>>20)}
+	return denial{api.Errorf(api.Unavailable, text, s.memoryLimit().Bytes()>>20)}
 }
 
 // insist repeats a start that is denied. If it always is, the caller

@@ -181,7 +181,7 @@ func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error
 		}
 	}
 	t.mu.Lock()
-	t.jail, t.forks = j, t.sandbox.rt.countForks(j)
+	t.jail, t.limiter, t.forks = j, t.sandbox.current().limiter, t.sandbox.rt.countForks(j)
 	for _, c := range t.list {
 		c.oomKills = 0
 		if c.input = streams[c.Stdin.Stream]; c.input == nil {

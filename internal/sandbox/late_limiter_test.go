@@ -10,10 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
 )
 
 // This is AllowanceEndsWithTheCopies with the limiter late, as on a loaded machine: it does not look between the
-// children's end and the holder's growth. Holding the allowance's lock stands for that.
+// children's end and the holder's growth.
 func TestALateLimiterStillCounts(t *testing.T) {
 	y := newYard(t)
 	for name, late := range map[string]bool{"control": false, "late": true} {
@@ -24,9 +25,10 @@ func TestALateLimiterStillCounts(t *testing.T) {
 			b.sh("until [ -e /ready ]; do sleep 0.1; done; sleep 3")
 			r := b.current()
 			group := r.jail.Cgroup()
+			var resume func()
 			if late {
-				r.allowance.mu.Lock()
-				time.Sleep(2 * latestLook)
+				resume = r.limiter.Suspend()
+				time.Sleep(2 * memlimit.LatestLook)
 			}
 			var holder int
 			for _, pid := range group.PIDs() {
@@ -48,7 +50,7 @@ func TestALateLimiterStillCounts(t *testing.T) {
 				// This fails on cgroup v1, but takes the sandbox's page cache, whose stale count would make the estimate waver.
 				_ = group.SetMemory(256 << 20)
 				time.Sleep(3 * time.Second)
-				r.allowance.mu.Unlock()
+				resume()
 			}
 			var out result
 			err := b.Attach(t.Context(), &api.AttachRequest{Command: "holder"}, out.take)
@@ -65,17 +67,18 @@ func TestNothingRunsBetweenACountAndItsCPUTime(t *testing.T) {
 	b.must(&api.ExecRequest{Script: "touch /ready; while :; do :; done", Background: true})
 	b.sh("until [ -e /ready ]; do sleep 0.01; done")
 	group := b.current().jail.Cgroup()
-	l := &limiter{sandbox: b.Sandbox, run: b.current(), cpuMicros: func() uint64 {
+	l := &memlimit.Limiter{Run: b.current().limiter.Run}
+	l.CPUMicros = func() uint64 {
 		before := group.CPUMicros()
 		time.Sleep(time.Second)
 		after := group.CPUMicros()
-		if after >= before+countAfterMicros {
+		if after >= before+memlimit.CountAfterMicros {
 			t.Errorf("the sandbox ran for %d microseconds that pass for counted", after-before)
 		}
 		return after
-	}}
-	killed, err := l.count(b.memoryLimit())
+	}
+	killed, err := l.Count(b.memoryLimit().Bytes())
 	check(t, err)
 	equal(t, killed, false)
-	equal(t, l.countedMicros > 0, true)
+	equal(t, l.CountedMicros() > 0, true)
 }

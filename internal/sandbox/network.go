@@ -48,7 +48,7 @@ func (s *Sandbox) SetNetwork(ctx context.Context, network *api.Network) error {
 		}
 		defer s.gate.Release(wholeGate)
 		if r := s.current(); r != nil {
-			if err := r.setNetwork(network); err != nil {
+			if err := s.setNetwork(r, network); err != nil {
 				return err
 			}
 		}
@@ -59,14 +59,14 @@ func (s *Sandbox) SetNetwork(ctx context.Context, network *api.Network) error {
 	})
 }
 
-func (r *run) setNetwork(network *api.Network) error {
+func (s *Sandbox) setNetwork(r *run, network *api.Network) error {
 	ranges, names, err := network.Parse()
 	if err != nil {
 		return err
 	}
 	return r.jail.Network().SetPolicy(egress.Policy{
 		Allow: ranges, Names: names,
-		Deny: r.rt.denies, Withheld: r.allowance.sandbox.withholdsEgress, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
+		Deny: r.rt.denies, Withheld: s.withholdsEgress, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
 	})
 }
 

@@ -17,15 +17,10 @@ import (
 // Call it between making a result and giving it out. It also fails for a sandbox that has failed meanwhile,
 // as that takes the evidence with it.
 func (s *Sandbox) checkOverrun() error {
-	r := s.current()
-	switch {
-	case r == nil:
-	case r.kills.FromOutside():
-		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory and killed one of its processes"))
-	case s.hostIsTooSmall() && r.jail.Cgroup().OOMKills()+s.limitKills.Load() > 0:
-		s.end(s.outgrewHost())
-	case r.allowance.fellShort():
-		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host ran out of memory for the copies that it gave to forked processes"))
+	if r := s.current(); r != nil {
+		if loss := r.limiter.Loss(); loss != nil {
+			s.end(loss)
+		}
 	}
 	if err := s.Err(); !errors.Is(err, ErrClosed) {
 		return err
@@ -37,7 +32,7 @@ func (s *Sandbox) checkOverrun() error {
 // to be called before they run again, that ends the sandbox if one has been killed for memory all the same.
 // That was our doing, even at its own limit, and another try would save the sandbox without it.
 func (s *Sandbox) watchFrozen(r *run) (check func() error) {
-	settle := r.allowance.raiseHeadroom()
+	settle := r.limiter.RaiseHeadroom()
 	kills := r.jail.Cgroup().OOMKills()
 	return func() error {
 		settle()
@@ -51,15 +46,6 @@ func (s *Sandbox) watchFrozen(r *run) (check func() error) {
 
 // MostMemory is the highest memory limit that this host can honour.
 func (rt *Runtime) MostMemory() uint64 { return rt.mostMemory }
-
-// hostIsTooSmall reports whether the sandbox is kept below its own limit. It has then done nothing wrong by reaching
-// the lower one, and on a larger host it might have gone on.
-func (s *Sandbox) hostIsTooSmall() bool { return s.limits.MemoryMb<<20 > s.rt.mostMemory }
-
-func (s *Sandbox) outgrewHost() error {
-	return api.Errorf(api.SandboxLost, "the sandbox was stopped, as its host can give one only %d MiB of memory and its limit is %d MiB; "+
-		"use larger hosts, or a lower limit", s.rt.mostMemory>>20, s.limits.MemoryMb)
-}
 
 const killsInterval = 250 * time.Millisecond
 

@@ -124,7 +124,7 @@ func (s *Sandbox) offloadRun(ctx context.Context, r *run) error {
 		}
 		defer done()
 	}
-	defer r.lookAtLimit()
+	defer r.limiter.LookSoon()
 	defer r.jail.Excuse()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
 	err := s.contain(func() error { return r.processes.OffloadWatched(ctx, func() func() error { return s.watchFrozen(r) }) })

@@ -18,6 +18,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -25,14 +26,13 @@ import (
 
 // A run is a sandbox's time in one jail, from a start or wake until it is parked or ends.
 type run struct {
-	rt         *Runtime
-	jail       *jail.Jail
-	processes  *process.Sandbox
-	memory     *pager.Group
-	limitLooks chan struct{} // see lookAtLimit
-	allowance  *allowance
-	gauge      *gauge
-	spare      atomic.Pointer[disk.Disk] // see attachSpare
+	rt        *Runtime
+	jail      *jail.Jail
+	processes *process.Sandbox
+	memory    *pager.Group
+	limiter   *memlimit.Limiter
+	gauge     *gauge
+	spare     atomic.Pointer[disk.Disk] // see attachSpare
 	// Scratch packs that it holds: those that its memory is paged from, and
 	// those that its next capture builds on.
 	mapped, captured []pack.ID
@@ -70,7 +70,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	j, err := s.rt.jails.Start(ctx, jail.Options{
 		Shown: shown, Live: s.liveFiles(gauge), InitStreams: s.level >= level.Two,
 		Root: int(root.Fd()), Owner: s.owner, Offsets: s.clockOffsets(), OnExit: s.commands.hearExits(),
-		MemoryBytes: s.memoryLimit(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
+		MemoryBytes: s.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil && s.trial && !isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP) { // only those can come from its files
 		return api.Errorf(api.Unavailable, "%v", err)
@@ -83,13 +83,14 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	defer j.Excuse()()
-	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge, limitLooks: make(chan struct{}, 1)}
+	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge}
 	r.memory = s.rt.pager.NewGroup(func(why error) { s.failMemory(r, why) })
-	r.memory.LimitOverhead(max(s.memoryLimit()/overheadShare, leastOverhead))
-	r.allowance = &allowance{sandbox: s, run: r}
-	r.memory.BeforeDuplicate(r.allowance.raise)
-	s.limitKills.Store(0)
 	s.rt.cfg.Scratch.Hold(r.mapped)
+	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
+		r.close()
+		return err
+	}
+	r.limiter = s.newLimiter(r)
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
 	s.run, s.started = r, true
@@ -104,10 +105,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	if err := s.life.Err(); err != nil {
 		return err
 	}
-	if err := r.setNetwork(network); err != nil {
-		return err
-	}
-	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
+	if err := s.setNetwork(r, network); err != nil {
 		return err
 	}
 	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
@@ -183,9 +181,9 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		takeBack = s.disk.Lend()
 		defer func() { _ = takeBack() }() // the restore has failed, unless that has been done
 	}
-	r.allowance.setHeadroom(headroomFor(min(limit, manyThreads)))
+	r.limiter.BeginRestore(min(limit, manyThreads))
 	options.Rewound, options.Overran = s.noteRewind, s.noteOverrun
-	options.Unsharing = r.allowance.setUnshared
+	options.Unsharing = r.limiter.SetUnshared
 	// A restore waits in the kernel, where no context reaches.
 	keepJail := context.AfterFunc(ctx, r.jail.Kill)
 	defer keepJail()
@@ -202,12 +200,9 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 			}
 		}
 		r.gauge.noteRestore()
-		r.allowance.setUnshared(r.processes.UnsharedBytes())
-		room, over := r.allowance.nearLimit()
-		if over > room && options.Occasion == process.Forking {
+		if fits := r.limiter.EndRestore(); !fits && options.Occasion == process.Forking {
 			return s.outgrewLimit(options.Occasion)
 		}
-		r.allowance.keepHeadroom(room > 0, over)
 		if group.OOMKills() > 0 {
 			return fmt.Errorf("a process was killed: %w", unix.ENOMEM)
 		}
@@ -226,10 +221,6 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 	}
 	return streams, err
 }
-
-// memoryLimit is the sandbox's own, unless the host could never give it that
-// much. It would then stall for ever, and its neighbours with it.
-func (s *Sandbox) memoryLimit() uint64 { return min(s.limits.MemoryMb<<20, s.rt.mostMemory) }
 
 func (s *Sandbox) outOfMemory() *api.Failure {
 	return &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as the sandbox passed its memory limit"}

@@ -310,8 +310,8 @@ func (s *Sandbox) failMemory(r *run, why error) {
 
 // giveUpReading has stop deal with a sandbox that waits for data which cannot be had.
 func (s *Sandbox) giveUpReading(why error, stop func(reason error)) {
-	if errors.Is(why, pager.ErrOverhead) && s.hostIsTooSmall() {
-		s.end(s.outgrewHost())
+	if errors.Is(why, pager.ErrOverhead) && s.memoryLimit().HostIsTooSmall() {
+		s.end(s.memoryLimit().OutgrewHost())
 		return
 	}
 	if errors.Is(why, pager.ErrOverhead) {

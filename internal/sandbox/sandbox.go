@@ -77,8 +77,6 @@ type Sandbox struct {
 	// leftImage is when it or an ancestor was started from an image.
 	leftImage time.Time
 	fromImage bool // see Options
-	// limitKills counts the processes of the present run that watchLimit has killed.
-	limitKills atomic.Uint64
 	// waitingBodies is its part of the Runtime's.
 	waitingBodies atomic.Int64
 
@@ -395,7 +393,7 @@ func (s *Sandbox) beginCall() (end func()) {
 	s.mu.Unlock()
 	if r != nil {
 		r.memory.Touch(time.Now())
-		r.lookAtLimit()
+		r.limiter.LookSoon()
 	}
 	callOff(background)
 	return func() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -139,9 +140,9 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	// The limiter may count it at any time from now on.
 	count := func() {
 		t.Helper()
-		_, err := (&limiter{sandbox: b.Sandbox, run: b.current(), cpuMicros: b.current().jail.Cgroup().CPUMicros}).count(b.memoryLimit())
+		_, err := (&memlimit.Limiter{Run: b.current().limiter.Run}).Count(b.memoryLimit().Bytes())
 		check(t, err)
-		equal(t, b.limitKills.Load(), 0)
+		equal(t, b.current().limiter.Kills(), 0)
 	}
 	check(t, b.OffloadNow(t.Context()))
 	count()
@@ -175,7 +176,7 @@ func testCopiesOfARestoreDoNotCount(t *testing.T, y *yard) {
 			}
 			// The limit still holds.
 			b.must(&api.ExecRequest{Background: true, Script: `python3 -c 'import time; heap = b"x" * (110 << 20); time.sleep(600)'`})
-			eventually(t, "a process is killed", func() bool { return b.current().jail.Cgroup().OOMKills()+b.limitKills.Load() > 0 })
+			eventually(t, "a process is killed", func() bool { return b.current().limiter.Kills() > 0 })
 		})
 	}
 }

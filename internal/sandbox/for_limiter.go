@@ -1,0 +1,68 @@
+package sandbox
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
+)
+
+func (s *Sandbox) memoryLimit() memlimit.Limit {
+	return memlimit.Limit{Own: s.limits.MemoryMb << 20, Host: s.rt.mostMemory}
+}
+
+func (s *Sandbox) newLimiter(r *run) *memlimit.Limiter {
+	return memlimit.New(memlimit.Run{
+		ID: s.id, Sandbox: forLimiter{s, r}, Limit: s.memoryLimit(),
+		Jail: r.jail, Processes: r.processes, Memory: r.memory, OOM: r.kills, CPUMicros: r.jail.Cgroup().CPUMicros,
+	})
+}
+
+// watchLimit returns when the run has ended.
+func (s *Sandbox) watchLimit(r *run) {
+	defer panics.Recover(s.loseTo)
+	r.limiter.Watch()
+}
+
+// forLimiter is a sandbox as the limiter of one of its runs sees it.
+type forLimiter struct {
+	*Sandbox
+	limited *run
+}
+
+func (s forLimiter) InCall() bool { return s.inCall() }
+
+func (s forLimiter) Lock() (context.Context, func(), error) {
+	release, err := s.lock(s.life)
+	return s.life, release, err
+}
+
+func (s forLimiter) lock(ctx context.Context) (release func(), err error) {
+	if err := s.acquire(ctx, wholeGate); err != nil {
+		return nil, err
+	}
+	release = func() { s.gate.Release(wholeGate) }
+	if s.current() != s.limited {
+		release()
+		return nil, context.Canceled
+	}
+	return release, nil
+}
+
+func (s forLimiter) DropCopies() {
+	began := time.Now()
+	_, err := watched(s.life, s.Sandbox, func(ctx context.Context) (any, error) {
+		release, err := s.lock(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		return nil, s.offloadRun(ctx, s.limited)
+	}, nil)
+	if err != nil {
+		slog.Debug("cannot drop the copies that a sandbox's processes have been given", "sandbox", s.id, "err", err)
+	}
+	s.noteCopiesDropped(s.limited, began)
+}
