@@ -206,6 +206,23 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/jail
             - github.com/forkyard/forkyard/internal/sandbox/pager
             - github.com/forkyard/forkyard/internal/sandbox/process
+        command:
+          files: ["**/internal/sandbox/command/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/panics
+            - github.com/forkyard/forkyard/internal/store/chunk
+            - github.com/forkyard/forkyard/internal/sandbox/budget
+            - github.com/forkyard/forkyard/internal/sandbox/cgroup
+            - github.com/forkyard/forkyard/internal/sandbox/files
+            - github.com/forkyard/forkyard/internal/sandbox/jail
+            - github.com/forkyard/forkyard/internal/sandbox/memlimit
+            - github.com/forkyard/forkyard/internal/sandbox/process
+            - github.com/forkyard/forkyard/internal/sandbox/spool
+            - github.com/forkyard/forkyard/internal/sandbox/stall
+            - github.com/forkyard/forkyard/internal/sandbox/tracee
         sandbox:
           files: ["**/internal/sandbox/*.go", "!$test", "!**/*test/*.go"]
           list-mode: lax

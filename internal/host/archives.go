@@ -10,7 +10,7 @@ import (
 
 func (g guest) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (*api.GuestResponse, error) {
 	return g.change(ctx, req.Target, func(in *instance) error {
-		if err := in.AwaitWith(ctx, &req.Tar, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
+		if err := in.Commands().AwaitWith(ctx, &req.Tar, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
 			return err
 		}
 		return in.Files().WriteArchive(ctx, req)

@@ -74,14 +74,14 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()
 		// A retry starts nothing, and its command may be waiting for it.
-		if !in.HasStarted(req.Target.GetKey()) {
+		if !in.Commands().HasStarted(req.Target.GetKey()) {
 			if req.Snapshot { // a refusal says that nothing has happened
 				if err := g.snapshotRefusal(); err != nil {
 					return err
 				}
 			}
 			var done func()
-			err := in.AwaitWith(ctx, &req.Stdin, func() (err error) {
+			err := in.Commands().AwaitWith(ctx, &req.Stdin, func() (err error) {
 				done, err = g.governor.AdmitCommand(ctx, in.Sandbox)
 				return err
 			})
@@ -95,7 +95,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		queued := time.Since(began)
 		send := g.events(ctx, in, out)
 		var exit *api.ExecEvent
-		err := in.Exec(ctx, req, func(event *api.ExecEvent) error {
+		err := in.Commands().Exec(ctx, req, func(event *api.ExecEvent) error {
 			if event.GetStarted() != nil {
 				req.Stdin = nil // the sandbox has it now, in a pool that is bounded
 			}
@@ -126,7 +126,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 }
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
-	_, err := g.call(ctx, req.Target, func(in *instance) error { return in.Attach(ctx, req, g.events(ctx, in, out)) })
+	_, err := g.call(ctx, req.Target, func(in *instance) error { return in.Commands().Attach(ctx, req, g.events(ctx, in, out)) })
 	return err
 }
 
@@ -145,20 +145,20 @@ func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *conn
 }
 
 func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Input(ctx, req) })
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Commands().Input(ctx, req) })
 }
 
 func (g guest) Signal(ctx context.Context, req *api.SignalRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Signal(ctx, req) })
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Commands().Signal(ctx, req) })
 }
 
 func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Resize(ctx, req) })
+	return g.change(ctx, req.Target, func(in *instance) error { return in.Commands().Resize(ctx, req) })
 }
 
 func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
 	return g.change(ctx, req.Target, func(in *instance) error {
-		if err := in.AwaitWith(ctx, &req.Data, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
+		if err := in.Commands().AwaitWith(ctx, &req.Data, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
 			return err
 		}
 		return in.Files().WriteFile(ctx, req)
@@ -180,7 +180,7 @@ func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestRespon
 func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.ListCommandsResponse, err error) {
 	res = &api.ListCommandsResponse{}
 	res.Generation, err = g.call(ctx, target, func(in *instance) (err error) {
-		res.Commands, err = in.ListCommands(ctx)
+		res.Commands, err = in.Commands().ListCommands(ctx)
 		return err
 	})
 	return res, err

@@ -17,7 +17,7 @@ func (h *Host) GetLog(ctx context.Context, req *api.GetRequest) (*api.CommandLog
 	if in == nil {
 		return nil, errMoved
 	}
-	return in.Log()
+	return in.Commands().Log()
 }
 
 // GetSavedLog implements Host.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
@@ -22,37 +23,26 @@ var errCallerGone = errors.New("the caller has gone")
 // abandon starts a command, and is cut off before any of its output.
 func (b box) abandon(req *api.ExecRequest) {
 	b.t.Helper()
-	if err := b.Exec(b.t.Context(), req, func(*api.ExecEvent) error { return errCallerGone }); err == nil {
+	if err := b.commands.Exec(b.t.Context(), req, func(*api.ExecEvent) error { return errCallerGone }); err == nil {
 		b.t.Fatal("the call outlived its caller")
 	}
 }
 
 // awaitCommand waits until a command is in some state, without following it.
-func (b box) awaitCommand(id, what string, holds func(*command) bool) {
+func (b box) awaitCommand(id, what string, holds func(*command.CommandState) bool) {
 	b.t.Helper()
-	c := b.commands.find(id)
 	eventually(b.t, id+" "+what, func() bool {
-		b.commands.mu.Lock()
-		defer b.commands.mu.Unlock()
+		c, _ := b.commands.Peek(id)
 		return holds(c)
 	})
 }
 
 func (b box) awaitEnd(id string) {
 	b.t.Helper()
-	b.awaitCommand(id, "has ended", func(c *command) bool { return c.Exit != nil })
+	b.awaitCommand(id, "has ended", func(c *command.CommandState) bool { return c.Exit != nil })
 }
 
-func (b box) age(id string, by time.Duration) {
-	c := b.commands.find(id)
-	b.commands.mu.Lock()
-	defer b.commands.mu.Unlock()
-	c.ToldNs -= int64(by)
-	c.EndedNs -= int64(by)
-	b.commands.tidyLocked()
-}
-
-func (b box) makeStale(id string) { b.age(id, freshFor+time.Second) }
+func (b box) makeStale(id string) { b.commands.AgeResult(id, command.FreshFor+time.Second) }
 
 // wantLoss insists on an interruption that no client waves through.
 func wantLoss(t testing.TB, err error) {
@@ -77,7 +67,7 @@ var callerTests = map[string]func(*testing.T, *yard){
 		b := y.create(t, nil)
 		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(30000)}
 		b.must(req)
-		b.age("k", 150*time.Second)
+		b.commands.AgeResult("k", 150*time.Second)
 		equal(t, b.must(req).out(), numbers(30000))
 		equal(t, b.move(y).must(req).out(), numbers(30000))
 	},
@@ -105,23 +95,23 @@ var callerTests = map[string]func(*testing.T, *yard){
 	"AFollowedBackgroundCommandKeepsItsOutputThroughAPause": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(120000), KeepStdin: true, Background: true})
-		_ = b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(*api.ExecEvent) error { return errCallerGone })
+		_ = b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(*api.ExecEvent) error { return errCallerGone })
 		b = b.move(y)
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 		b.awaitEnd("k")
 		equal(t, b.move(y).attach("k").out(), numbers(120000))
 	},
 	"AnUnfollowedCommandGivesItsTailAndExit": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(90000) + "; exit 3", KeepStdin: true, Background: true})
-		b.awaitCommand("k", "awaits nobody", func(c *command) bool { return time.Now().After(c.awaited) })
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+		b.awaitCommand("k", "awaits nobody", func(c *command.CommandState) bool { return !c.Awaited })
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 		b.awaitEnd("k")
 		r := &result{}
-		err := b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, r.take)
+		err := b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, r.take)
 		wantKind(t, err, api.LimitExceeded)
 		equal(t, api.FailureOf(err).Exit.GetCode(), 3)
-		equal(t, r.out(), numbers(90000)[9_000_000-replay:])
+		equal(t, r.out(), numbers(90000)[9_000_000-command.Replay:])
 	},
 	"ACommandRunsOnWhileItsCallerIsAway": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
@@ -135,53 +125,43 @@ var callerTests = map[string]func(*testing.T, *yard){
 		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(50000)}
 		b.abandon(req)
 		b.must(&api.ExecRequest{Target: key("beside"), Script: "read", KeepStdin: true, Background: true})
-		b.awaitCommand("k", "is interrupted", func(c *command) bool { return c.stalled().Interrupted })
+		b.awaitCommand("k", "is interrupted", func(c *command.CommandState) bool { return c.Stalled.Interrupted })
 		r := b.must(req)
 		equal(t, r.out(), numbers(50000))
 		equal(t, r.exit.Stalled.Interrupted, true)
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "beside", Data: []byte("\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "beside", Data: []byte("\n")}))
 		equal(t, b.attach("beside").exit.Stalled.Reason != r.exit.Stalled.Reason, true)
 	},
 	"AHungCallerIsAFaultAndItsRetryGoesOn": func(t *testing.T, y *yard) {
 		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(50000), KeepStdin: true, Background: true})
-		go b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(*api.ExecEvent) error {
-			_ = b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true})
+		go b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(*api.ExecEvent) error {
+			_ = b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true})
 			<-t.Context().Done()
 			return context.Canceled
 		})
-		b.awaitCommand("k", "is interrupted", func(c *command) bool { return c.stalled().Interrupted })
+		b.awaitCommand("k", "is interrupted", func(c *command.CommandState) bool { return c.Stalled.Interrupted })
 		r := b.attach("k")
 		equal(t, r.out(), numbers(50000))
 		equal(t, r.exit.Stalled.QueueUs > 0, true)
-	},
-	"OnlyAStuckCallerIsLeftBehind": func(t *testing.T, _ *yard) {
-		for range 20 { // they are at one offset, and in no order
-			stuck, retry := &reader{heard: time.Now().Add(-stuckCaller)}, &reader{heard: time.Now().Add(time.Hour)}
-			c := &command{readers: map[*reader]bool{stuck: true}}
-			c.outputs[0].OutputState = &OutputState{Start: window}
-			equal(t, c.leaveStuckBehind(&c.outputs[0]), false)
-			c.readers[retry] = true
-			equal(t, c.leaveStuckBehind(&c.outputs[0]) && c.readers[retry] && !c.readers[stuck], true)
-		}
 	},
 	"AResultOutlastsManyOthers": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("long"), Script: "read; exit 5", KeepStdin: true, Background: true})
 		others := func() {
-			for range keptResults + 6 {
+			for range command.KeptResults + 6 {
 				b.must(&api.ExecRequest{Argv: []string{"true"}})
 			}
 		}
 		others()
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "long", Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "long", Close: true}))
 		b.awaitEnd("long")
 		others()
 		b = b.move(y)
 		equal(t, b.attach("long").exit.Code, 5)
 
 		b.makeStale("long")
-		wantLoss(t, b.Attach(t.Context(), &api.AttachRequest{Command: "long"}, (&result{}).take))
+		wantLoss(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "long"}, (&result{}).take))
 	},
 	"AHostHoldsNoMoreThanItsPool": func(t *testing.T, y *yard) {
 		const pool = 4 << 20
@@ -197,7 +177,7 @@ var callerTests = map[string]func(*testing.T, *yard){
 			}
 			b.must(&api.ExecRequest{Target: key("input"), Script: "until [ -e /go ]; do sleep 0.05; done; wc -c", Stdin: []byte(numbers(20000)), Background: true})
 		}
-		if memory, disk := y.spool.Held(); memory > pool+1<<20 || disk == 0 {
+		if memory, disk, _, _ := y.commands.Held(); memory > pool+1<<20 || disk == 0 {
 			t.Fatalf("the pool has %d bytes in memory and %d on disk", memory, disk)
 		}
 		for _, b := range boxes {
@@ -208,28 +188,29 @@ var callerTests = map[string]func(*testing.T, *yard){
 			b.Destroy()
 		}
 		eventually(t, "the pools are empty", func() bool {
-			memory, disk := y.spool.Held()
-			return memory == 0 && disk == 0 && y.results.Load() == 0
+			memory, disk, results, _ := y.commands.Held()
+			return memory == 0 && disk == 0 && results == 0
 		})
 	},
 	"CallsThatWaitKeepNoMoreThanTheirPool": func(t *testing.T, y *yard) {
 		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
 		first, second := make([]byte, 1<<20), make([]byte, 1<<20)
-		check(t, b.AwaitWith(t.Context(), &first, func() error {
-			wantKind(t, b.AwaitWith(t.Context(), &second, func() error {
-				time.Sleep(20 * bodyGrace)
+		check(t, b.commands.AwaitWith(t.Context(), &first, func() error {
+			wantKind(t, b.commands.AwaitWith(t.Context(), &second, func() error {
+				time.Sleep(20 * command.BodyGrace)
 				return nil
 			}), api.Moved)
 			return nil
 		}))
-		equal(t, fmt.Sprint(len(first), len(second), b.rt.waitingBodies.Load()), "1048576 0 0")
+		_, _, _, waiting := b.rt.commands.Held()
+		equal(t, fmt.Sprint(len(first), len(second), waiting), "1048576 0 0")
 	},
 	"WhatAFullHostDropsIsAFault": func(t *testing.T, y *yard) {
 		refuse := func(uint64) (func(), error) { return nil, api.Errorf(api.Refused, "the disk is full") }
 		b := y.another(t, 1<<30, Config{StreamMemory: 256 << 10, AdmitCapture: refuse}).create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: printNumbers(9000), Background: true})
 		b.awaitEnd("k")
-		wantLoss(t, b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take))
+		wantLoss(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take))
 		_, err := b.exec(&api.ExecRequest{Script: "wc -c", Stdin: []byte(numbers(9000))})
 		wantLoss(t, err)
 	},
@@ -294,7 +275,7 @@ var endingTests = map[string]func(*testing.T, *yard){
 		req := &api.ExecRequest{Target: key("k"), Script: "cat /go & exit 3", Timeout: durationpb.New(5 * time.Second)}
 		resume := b.Stalls().Begin(stall.Queue, "a test stops its clock")
 		b.abandon(req)
-		b.awaitCommand("k", "is ending", func(c *command) bool { return !c.running() })
+		b.awaitCommand("k", "is ending", func(c *command.CommandState) bool { return c.Exit != nil || c.Ending != nil })
 		check(t, b.Park(t.Context()))
 		b.sh("echo late >/go")
 		b.awaitEnd("k")
@@ -304,7 +285,7 @@ var endingTests = map[string]func(*testing.T, *yard){
 
 		req = &api.ExecRequest{Target: key("moved"), Script: "sleep 1000 & exit 4"}
 		b.abandon(req)
-		b.awaitCommand("moved", "is ending", func(c *command) bool { return !c.running() })
+		b.awaitCommand("moved", "is ending", func(c *command.CommandState) bool { return c.Exit != nil || c.Ending != nil })
 		b = b.move(y)
 		resume()
 		r, err = b.exec(req)
@@ -320,7 +301,7 @@ var endingTests = map[string]func(*testing.T, *yard){
 		b.must(&api.ExecRequest{Target: key("k"), Argv: []string{"python3", "-c", relay}, Background: true})
 		sent := b.sh("until [ -e /sent ]; do sleep 0.05; done; cat /sent")
 		b = b.move(y)
-		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: 9}))
+		check(t, b.commands.Signal(t.Context(), &api.SignalRequest{Command: "k", Signal: 9}))
 		equal(t, fmt.Sprint(len(b.attach("k").out())), sent)
 	},
 	"ALeftoverInSpliceKeepsNoOutputBack": func(t *testing.T, y *yard) {
@@ -330,15 +311,17 @@ var endingTests = map[string]func(*testing.T, *yard){
 	},
 	"SplicesTakeFewTurnsAndKeepNoOtherOutputBack": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		for range pipeTurns + 2 {
+		for range command.PipeTurns + 2 {
 			b.must(&api.ExecRequest{Argv: []string{"python3", "-c", relay}, Background: true})
 			equal(t, b.sh("until [ -e /sent ]; do sleep 0.05; done; rm /sent; echo heard"), "heard\n")
 		}
 		waiting := 0
 		tasks, err := filepath.Glob("/proc/self/task/*/syscall")
 		check(t, err)
-		for _, stream := range b.commands.streams() {
-			_ = control(stream, func(fd uintptr) { // nothing waits for one that is closed
+		for _, stream := range b.commands.Streams() {
+			raw, err := stream.SyscallConn()
+			check(t, err)
+			_ = raw.Control(func(fd uintptr) { // nothing waits for one that is closed
 				for _, task := range tasks {
 					if call, _ := os.ReadFile(task); strings.HasPrefix(string(call), fmt.Sprintf("%d %#x ", unix.SYS_READ, fd)) {
 						waiting++
@@ -346,7 +329,7 @@ var endingTests = map[string]func(*testing.T, *yard){
 				}
 			})
 		}
-		if waiting > pipeTurns {
+		if waiting > command.PipeTurns {
 			t.Errorf("%d threads wait for its pipes", waiting)
 		}
 	},

@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -162,7 +163,7 @@ type purpose struct {
 // An instant is a sandbox's parts, as they were at one moment.
 type instant struct {
 	clocks   jail.Clocks
-	commands *CommandTable
+	commands *command.CommandTable
 	tree     snapshot.Tree
 	image    *process.Image
 	agenda   *Agenda
@@ -237,7 +238,7 @@ func (s *Sandbox) captureAdmitted(ctx context.Context, p purpose) (*Capture, err
 		s.reviewAgenda()
 		at := &instant{clocks: s.clocks(), image: s.image, agenda: s.agenda.forPurpose(p)}
 		var err error
-		if at.commands, err = s.commands.save(ctx, p); err != nil {
+		if at.commands, err = s.commands.Save(ctx, p.leaves); err != nil {
 			return nil, err
 		}
 		if p.filesOnly {
@@ -304,13 +305,13 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	began := time.Now()
 	ranOn := s.stalls.Begin(stall.Pause, "its sandbox is being captured")
 	defer ranOn()
-	s.commands.hold()
+	s.commands.Hold()
 	if p.confirm == nil { // a park has asked already
 		_, _, _ = r.processes.Idle() // for Pending.NextTimer, which is zero after an error
 	}
 	frozen, err := r.processes.Freeze(ctx)
 	if err != nil {
-		s.commands.release()
+		s.commands.Release()
 		return nil, err
 	}
 	at := &instant{clocks: s.clocks()}
@@ -324,7 +325,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 			ranOn()
 			excused()
 			at.stopped = time.Since(began)
-			s.commands.release()
+			s.commands.Release()
 		})
 	}
 	defer thaw()
@@ -333,7 +334,12 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 	if err := r.jail.Sync(ctx); err != nil {
 		return nil, err
 	}
-	if at.commands, err = s.commands.save(ctx, p); err != nil {
+	if p.files {
+		at.commands, err = s.commands.Save(ctx, p.leaves)
+	} else {
+		err = s.commands.Settle(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	resets := r.jail.Network().Outbound() > 0
@@ -346,25 +352,24 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		})
 	}
 	pending, err := frozen.Capture(ctx, process.CaptureOptions{
-		Reader: s.rt.cfg.Chunks, Sink: sink, External: s.commands.streams(), RunsOn: p.runsOn, Ends: !p.runsOn && !p.optional,
+		Reader: s.rt.cfg.Chunks, Sink: sink, External: s.commands.Streams(), RunsOn: p.runsOn, Ends: !p.runsOn && !p.optional,
 		FailedReads: s.rt.failedReads, Unshared: s.wrote,
 	})
 	files.Wait()
 	if err = cmp.Or(checkKills(), err); err != nil {
 		return nil, err
 	}
-	if s.commands.ending() {
+	if s.commands.Ending() {
 		pending.NextTimer = 0
 	}
 	agenda := s.agendaOf(pending)
 	at.agenda = agenda.forPurpose(p)
-	var resetMarks []*Mark
+	var resetMarks []*command.Mark
 	if resets {
-		resetMarks = s.marksFor(time.Now(), agenda.Sessions, connectionsReset)
+		resetMarks = s.commands.MarksFor(time.Now(), agenda.Sessions, connectionsReset)
 	}
 	if resets && p.leaves {
-		interruptSaved(at.commands, connectionsReset)
-		at.commands.Marks = withMarks(at.commands.Marks, resetMarks)
+		at.commands.Interrupt(connectionsReset, resetMarks)
 	}
 	calledOff := p.confirm != nil && !p.confirm(pending.NextTimer)
 	if p.runsOn || calledOff {
@@ -410,7 +415,7 @@ func (s *Sandbox) captureRun(ctx context.Context, r *run, sink pack.Sink, p purp
 		s.setImage(at.image, r.privateBytes())
 		if s.agenda = agenda; resets {
 			s.stalls.Interrupt(connectionsReset)
-			s.commands.mark(resetMarks)
+			s.commands.Mark(resetMarks)
 		}
 		r.jail.Network().Doom()
 		frozen.Kill()

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 )
 
 // startCounter leaves a server that adds one to a number in its memory for each connection.
@@ -32,7 +33,7 @@ func (b box) count() string { return b.sh("cat </dev/tcp/127.0.0.1/7000") }
 // inFlight starts a command, and returns once it has written something.
 func (b box) inFlight(req *api.ExecRequest) (*result, <-chan error) {
 	r, done := &result{}, make(chan error, 1)
-	go func() { done <- b.Exec(b.t.Context(), req, r.take) }()
+	go func() { done <- b.commands.Exec(b.t.Context(), req, r.take) }()
 	eventually(b.t, "the command has output", func() bool { return r.out() != "" })
 	return r, done
 }
@@ -45,10 +46,11 @@ var captureTests = map[string]func(*testing.T, *yard){
 	"ParkingIsNotTakenForAnExit": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read; echo lived", KeepStdin: true, Background: true})
-		late := b.commands.hearExits()
+		late := b.commands.HearExits()
 		check(t, b.Park(t.Context()))
-		late(int(b.commands.find("k").Info.Pid), unix.WaitStatus(unix.SIGKILL))
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		c, _ := b.commands.Peek("k")
+		late(int(c.Info.Pid), unix.WaitStatus(unix.SIGKILL))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").out(), "lived\n")
 	},
 	"WalksOfTreesCarryOn": func(t *testing.T, y *yard) {
@@ -180,39 +182,37 @@ assert os.path.exists("/stop")'`})
 	"KeysAreForgottenOnlyWhenOld": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		runs := func(key string) (ran bool) {
-			check(t, b.commands.once(t.Context(), key, func() error { ran = true; return nil }))
+			check(t, b.commands.Once(t.Context(), key, func(*command.Run) error { ran = true; return nil }))
 			return ran
 		}
 		age := func(key string) {
-			b.commands.mu.Lock()
-			b.commands.agedAt -= int64(keyLife)
-			b.commands.mu.Unlock()
+			b.commands.AgeKeys()
 			runs(key)
 			b = b.move(y)
 		}
-		for i := range 2 * keptKeys {
+		for i := range 2 * command.KeptKeys {
 			runs(fmt.Sprint(i))
 		}
 		age("later")
 		equal(t, runs("0"), false)
 		age("much later")
-		equal(t, fmt.Sprint(runs(fmt.Sprint(2*keptKeys-1)), runs("0")), "false true")
+		equal(t, fmt.Sprint(runs(fmt.Sprint(2*command.KeptKeys-1)), runs("0")), "false true")
 	},
 	"CommandInFlightCarriesOn": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		req := &api.ExecRequest{Target: key("k"), Script: "echo before; read x; echo $x; exit 7", KeepStdin: true, Stdin: []byte("half ")}
 		r, done := b.inFlight(req)
 		child := y.start(t, b.snapshot(), Options{Child: true})
-		check(t, child.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("child\n")}))
+		check(t, child.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("child\n")}))
 		equal(t, child.attach("k").out(), "before\nhalf child\n")
 
 		b = b.move(y)
 		if err := <-done; !errors.Is(err, ErrClosed) {
 			t.Fatal(err)
 		}
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("parent\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("parent\n")}))
 		req.StdoutOffset = uint64(len(r.out()))
-		check(t, b.Exec(t.Context(), req, r.take))
+		check(t, b.commands.Exec(t.Context(), req, r.take))
 		equal(t, fmt.Sprint(r.out(), r.exit.Code), "before\nhalf parent\n7")
 	},
 	"StreamsSurviveTorture": func(t *testing.T, y *yard) {
@@ -264,11 +264,11 @@ assert os.path.exists("/stop")'`})
 		b.inFlight(&api.ExecRequest{Target: key("k"), Script: "echo ready; read x; size=$(stty size); echo $size; exec sleep 1000", Pty: &api.Window{Rows: 5, Cols: 6}})
 		check(t, b.Park(t.Context()))
 		b = y.start(t, b.snapshot(), Options{Child: true})
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("hi\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("hi\n")}))
 		r := &result{}
-		check(t, b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(e *api.ExecEvent) error {
+		check(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, func(e *api.ExecEvent) error {
 			if check(t, r.take(e)); e.GetStdout() != nil && strings.HasSuffix(r.out(), "6\r\n") {
-				return b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte{3}})
+				return b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte{3}})
 			}
 			return nil
 		}))
@@ -285,7 +285,7 @@ assert os.path.exists("/stop")'`})
 		b.sh(startCounter)
 		b.must(&api.ExecRequest{Target: key("spin"), Script: "while :; do :; done", Background: true})
 		mustStay()
-		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "spin", Signal: 9}))
+		check(t, b.commands.Signal(t.Context(), &api.SignalRequest{Command: "spin", Signal: 9}))
 		conn, err := b.Dial(t.Context(), 7000)
 		check(t, err)
 		answer, err := io.ReadAll(conn)
@@ -319,7 +319,7 @@ print(whole, flush=True)'`})
 		b.must(&api.ExecRequest{Target: key("slow"), Script: "sleep 1000", Background: true, Timeout: durationpb.New(time.Second)})
 		check(t, b.Park(t.Context()))
 		b = b.move(y)
-		wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "slow"}, (&result{}).take), api.CommandTimeout)
+		wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "slow"}, (&result{}).take), api.CommandTimeout)
 	},
 	"StandsStillBetweenCalls": func(t *testing.T, y *yard) {
 		b := y.create(t, &api.Spec{StillBetweenCalls: new(true)})
@@ -356,7 +356,7 @@ print(whole, flush=True)'`})
 		c.Release()
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		wantKind(t, b.Exec(ctx, &api.ExecRequest{Script: "cat </dev/tcp/127.0.0.1/7000"}, (&result{}).take), api.Unavailable)
+		wantKind(t, b.commands.Exec(ctx, &api.ExecRequest{Script: "cat </dev/tcp/127.0.0.1/7000"}, (&result{}).take), api.Unavailable)
 		b.Continue()
 		equal(t, b.count(), "1")
 	},

@@ -51,7 +51,7 @@ func testCeilingStalls(t *testing.T, y *yard) {
 		check(t, b.Park(t.Context()))
 	}
 	for _, b := range boxes {
-		if err := b.Input(t.Context(), &api.InputRequest{Command: "grow", Data: []byte("\n")}); err != nil {
+		if err := b.commands.Input(t.Context(), &api.InputRequest{Command: "grow", Data: []byte("\n")}); err != nil {
 			t.Error(err) // its output says why it has ended
 		}
 		r := b.attach("grow")
@@ -69,7 +69,7 @@ func testTippingAHostOver(t *testing.T, y *yard) {
 		b.must(&api.ExecRequest{Target: key("k"), Script: fmt.Sprintf(hold, mib), KeepStdin: true, Background: true, Timeout: timeout})
 	}
 	finish := func(b box) *api.Stalled {
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		exit := b.attach("k").exit
 		equal(t, exit.Code, 0)
 		return exit.Stalled
@@ -112,7 +112,7 @@ func testOverrun(t *testing.T, y *yard) {
 	}
 	line := &api.InputRequest{Command: "grow", Data: []byte("\n")}
 	for _, b := range boxes {
-		_ = b.Input(t.Context(), line) // a loss is told again below
+		_ = b.commands.Input(t.Context(), line) // a loss is told again below
 	}
 	eventually(t, "a process is killed", func() bool {
 		return slices.ContainsFunc(boxes, func(b box) bool {
@@ -123,7 +123,7 @@ func testOverrun(t *testing.T, y *yard) {
 	lost := 0
 	for _, b := range boxes {
 		r := &result{}
-		err := cmp.Or(b.Input(t.Context(), line), b.Attach(t.Context(), &api.AttachRequest{Command: "grow"}, r.take))
+		err := cmp.Or(b.commands.Input(t.Context(), line), b.commands.Attach(t.Context(), &api.AttachRequest{Command: "grow"}, r.take))
 		said := r.out() + r.stderr.String()
 		if api.KindOf(err) == api.SandboxLost && strings.Contains(err.Error(), "out of memory") && strings.HasPrefix("True\n", said) {
 			lost++
@@ -189,7 +189,7 @@ threads = [threading.Thread(target=repeat, args=("discard", discard))] + `
 	b.must(&api.ExecRequest{Target: key("k"), Script: script, KeepStdin: true, Background: true})
 	b.sh("until [ -e /filled ]; do sleep 0.02; done")
 	check(t, b.Park(t.Context()))
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	j := b.current().jail
 	for i := range 100 {
 		j.Stall(i%2 == 0)

@@ -16,26 +16,16 @@ func (s *Sandbox) clockOffsets() jail.Clocks {
 // clocks reads the sandbox's clocks, which run on while it is parked.
 func (s *Sandbox) clocks() jail.Clocks { return jail.HostClocks().Add(s.clockOffsets()) }
 
-// noteRewind is for a restore that has put the sandbox's clocks back. Its running commands have been excused that time
-// already, so it becomes part of their pause.
 func (s *Sandbox) noteRewind(by time.Duration) {
-	t := s.commands
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s.rewound.Add(int64(by))
-	for _, c := range t.list {
-		if c.Exit == nil {
-			c.PausedNs += int64(by)
-		}
-	}
-	for _, m := range t.marks { // one that was made meanwhile must not lie ahead
-		m.SinceNs = min(m.SinceNs, t.now())
-	}
+	s.commands.Rewind(by, func() { s.rewound.Add(int64(by)) })
 }
 
 // noteOverrun is for the part of a restore in which the clocks could not be stopped.
 func (s *Sandbox) noteOverrun(by time.Duration) {
 	if by > stall.Tolerated {
-		s.harm("its clocks ran during a slow restore")
+		s.commands.Harm("its clocks ran during a slow restore")
 	}
 }
+
+// now reads its monotonic clock, in nanoseconds.
+func (s *Sandbox) now() int64 { return int64(s.clocks().Monotonic) }

@@ -19,13 +19,12 @@ print(time.monotonic(), open("/proc/uptime").read().split()[0], info[0])'`
 	y := newYard(t)
 	b := y.create(t, nil)
 	began := time.Now()
-	b.must(&api.ExecRequest{Script: "exec sleep 1000", Background: true, Timeout: durationpb.New(time.Hour)})
+	b.must(&api.ExecRequest{Target: key("k"), Script: "exec sleep 1000", Background: true, Timeout: durationpb.New(time.Hour)})
 	read := func(b box) (clocks [3]float64, used time.Duration) {
 		_, err := fmt.Sscan(b.sh(readClocks), &clocks[0], &clocks[1], &clocks[2])
 		check(t, err)
-		b.commands.mu.Lock()
-		defer b.commands.mu.Unlock()
-		return clocks, b.commands.usedLocked(b.commands.list[0])
+		_, used = b.commands.Peek("k")
+		return clocks, used
 	}
 	before, usedBefore := read(b)
 	c, err := b.Stop(t.Context())

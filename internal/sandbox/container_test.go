@@ -9,6 +9,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/level"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 )
 
 // usedMiB prints what /proc/meminfo, memory.current and sysinfo say is in use.
@@ -39,7 +40,7 @@ func TestASandboxIsAContainer(t *testing.T) {
 			Script: `exec 3>>/var/log/app.log 4</proc/1/fd 5</sys/fs/cgroup/memory.current 6</proc/loadavg; touch /ready; read; echo on >&3 && ls /dev/fd/4/ && cat <&5 <&6 | wc -l`})
 		b.sh("until [ -e /ready ]; do sleep 0.02; done")
 		b = b.move(y)
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").out(), "0\n1\n2\n1\n")
 		equal(t, b.sh(`for f in fd/3 task/1/fd/3 environ; do ! cat /proc/1/$f 2>/dev/null || echo $f; done; ! touch /proc/1/fd/9 2>/dev/null`), "")
 	})
@@ -110,7 +111,7 @@ while True:
 		show := func(user string, keep bool) string {
 			return b.must(&api.ExecRequest{Argv: []string{"/bin/bash", "-l", "-c", `echo "$PATH" $LINENO`}, User: user, KeepPath: keep}).out()
 		}
-		equal(t, show("root", false), "/first:"+defaultPath+" 1\n")
+		equal(t, show("root", false), "/first:"+command.DefaultPath+" 1\n")
 		equal(t, show("root", true), "/first:"+path+" 1\n")
 		equal(t, show("user", true), "/first:"+path+" 1\n")
 	})
@@ -120,7 +121,7 @@ while True:
 		b.must(&api.ExecRequest{Script: "sleep 1000 # another", Background: true})
 		root := b.snapshot()
 		for fromImage, want := range map[bool]int{false: 2, true: 0} {
-			log, err := y.start(t, root, Options{Child: true, FromImage: fromImage}).Log()
+			log, err := y.start(t, root, Options{Child: true, FromImage: fromImage}).commands.Log()
 			check(t, err)
 			equal(t, len(log.Entries), want)
 		}

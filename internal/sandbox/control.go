@@ -89,27 +89,6 @@ func (s *Sandbox) Hold(on bool) {
 	}
 }
 
-// FailWaitsAfter is for a Hold with no end in sight. From that long on, until undo is called, a call that has to wait for
-// the sandbox's programs ends with err. They lose nothing by that.
-func (s *Sandbox) FailWaitsAfter(patience time.Duration, err error) (undo func()) {
-	t := s.commands
-	undone := false
-	timer := time.AfterFunc(patience, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if !undone {
-			t.overdue = err
-			t.notifyLocked()
-		}
-	})
-	return func() {
-		timer.Stop()
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		undone, t.overdue = true, nil
-	}
-}
-
 // awaitFreeze gives system calls that were under way a moment to end. A write can sleep in the kernel while the disk is slow.
 func (s *Sandbox) awaitFreeze() {
 	const patience, interval = time.Second, 5 * time.Millisecond
@@ -129,4 +108,4 @@ func (s *Sandbox) applyHold() {
 
 // SlowFloods says whether a command's output is slowed once there has been much of it.
 // Carrying output costs the host far more than writing it costs the command.
-func (rt *Runtime) SlowFloods(on bool) { rt.slowFloods.Store(on) }
+func (rt *Runtime) SlowFloods(on bool) { rt.commands.SlowFloods(on) }

@@ -218,7 +218,7 @@ input()'`})
 			}
 			time.Sleep(time.Millisecond)
 		}
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		check(t, <-done)
 		equal(t, r.out()+r.stderr.String(), "copying\n[]\n")
 	},
@@ -231,7 +231,7 @@ input()'`})
 			check(t, err)
 			frozen.Thaw()
 		}
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "crowd", Data: []byte("\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "crowd", Data: []byte("\n")}))
 		check(t, <-done)
 		equal(t, r.out()+r.stderr.String(), "copying\n[]\n")
 	},

@@ -20,7 +20,7 @@ func TestAFailedStartOnADamagedDiskIsALoss(t *testing.T) {
 			_ = os.WriteFile("/sys/fs/ext4/"+strings.Split(file, "/")[3]+"/trigger_fs_error", []byte("1"), 0) // a spare one may be unmounted
 		}
 	}
-	err = b.Exec(t.Context(), &api.ExecRequest{Argv: []string{"/missing"}}, func(*api.ExecEvent) error { return nil })
+	err = b.commands.Exec(t.Context(), &api.ExecRequest{Argv: []string{"/missing"}}, func(*api.ExecEvent) error { return nil })
 	if api.KindOf(err) != api.SandboxLost {
 		t.Fatalf("got %v", err)
 	}

@@ -17,9 +17,9 @@ func holdCommand(b box, cause stall.Cause) (*api.Exit, error) {
 	defer end()
 	b.must(&api.ExecRequest{Target: key("held"), Script: "read; exit 3", KeepStdin: true, Background: true, Timeout: durationpb.New(deadline)})
 	time.Sleep(3 * deadline)
-	_ = b.Input(b.t.Context(), &api.InputRequest{Command: "held", Close: true}) // it may have been killed
+	_ = b.commands.Input(b.t.Context(), &api.InputRequest{Command: "held", Close: true}) // it may have been killed
 	r := &result{}
-	err := b.Attach(b.t.Context(), &api.AttachRequest{Command: "held"}, r.take)
+	err := b.commands.Attach(b.t.Context(), &api.AttachRequest{Command: "held"}, r.take)
 	return r.exit, err
 }
 
@@ -58,7 +58,7 @@ var deadlineTests = map[string]func(*testing.T, *yard){
 		b.Destroy()
 		time.Sleep(time.Second)
 		b = y.start(t, c.Root, Options{})
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "held", Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "held", Close: true}))
 		stalled := b.attach("held").exit.Stalled
 		if !stalled.Interrupted || stalled.FenceUs < 1e6 || stalled.PauseUs < 1e6 || stalled.StoreUs > 0 {
 			t.Errorf("got %v", stalled)
@@ -68,7 +68,7 @@ var deadlineTests = map[string]func(*testing.T, *yard){
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("slow"), Script: "sleep 1000", Background: true, Timeout: durationpb.New(5 * time.Second)})
 		b = b.move(y)
-		err := b.Attach(t.Context(), &api.AttachRequest{Command: "slow"}, (&result{}).take)
+		err := b.commands.Attach(t.Context(), &api.AttachRequest{Command: "slow"}, (&result{}).take)
 		wantKind(t, err, api.CommandTimeout)
 		equal(t, api.FailureOf(err).Exit.Timing.RunUs >= 5e6, true)
 	},
@@ -78,7 +78,7 @@ var deadlineTests = map[string]func(*testing.T, *yard){
 		_, err := b.exec(&api.ExecRequest{Script: "tail /dev/zero"})
 		wantKind(t, err, api.OutOfMemory)
 		check(t, b.Park(t.Context())) // the count must outlast the jail
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "bystander", Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "bystander", Close: true}))
 		exit := b.attach("bystander").exit
 		equal(t, exit.Code, 3)
 		equal(t, exit.OomKills, 1)

@@ -53,7 +53,7 @@ print(unlinked[:].decode(), *(open(name).read() for name in sorted(os.listdir())
 	b = b.replaceByChild(y)
 	check(t, b.Park(t.Context()))
 	b = b.move(y)
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	equal(t, b.attach("k").out(), "old old new new\n")
 
 	b = b.replaceByChild(y) // with no process left

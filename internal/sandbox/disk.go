@@ -85,14 +85,3 @@ func (s *Sandbox) checkDisk() error {
 	}
 	return nil
 }
-
-// reviewDiskLocked comes before a command's result, or the table, leaves. It is harm for a failure that the kernel has told a program.
-func (t *commands) reviewDiskLocked() {
-	const reason = "its host's disk failed a read or a write"
-	for _, d := range []*disk.Disk{t.sandbox.currentDisk(), t.sandbox.spareDisk()} {
-		if d != nil && d.TakeFailure() {
-			t.sandbox.stalls.Interrupt(reason)
-			t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
-		}
-	}
-}

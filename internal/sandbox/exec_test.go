@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
@@ -35,7 +36,7 @@ var execTests = map[string]func(*testing.T, *yard){
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for range 2 {
-			check(t, b.Input(ctx, &api.InputRequest{Target: key("input"), Command: "k", Data: make([]byte, 6<<20), Close: true}))
+			check(t, b.commands.Input(ctx, &api.InputRequest{Target: key("input"), Command: "k", Data: make([]byte, 6<<20), Close: true}))
 		}
 		b.sh("touch /go")
 		equal(t, b.attach("k").out(), "6291456\n")
@@ -89,25 +90,25 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 		b.must(&api.ExecRequest{Script: "true", Stdin: bytes.Repeat([]byte("x"), 1<<20)})
 		b.must(&api.ExecRequest{Target: key("cat"), Script: "cat", Stdin: []byte("a"), KeepStdin: true, Background: true})
 		for range 2 {
-			check(t, b.Input(t.Context(), &api.InputRequest{Target: key("b"), Command: "cat", Data: []byte("b")}))
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Target: key("b"), Command: "cat", Data: []byte("b")}))
 		}
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "cat", Data: []byte("c"), Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "cat", Data: []byte("c"), Close: true}))
 		equal(t, b.attach("cat").out(), "abc")
 	},
 	"ExecOnTerminal": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("tty"), Script: "read x; tty; stty size </dev/tty", Pty: &api.Window{Rows: 5, Cols: 6}, Background: true})
-		check(t, b.Resize(t.Context(), &api.ResizeRequest{Command: "tty", Window: &api.Window{Rows: 30, Cols: 100}}))
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "tty", Data: []byte("hi\n")}))
+		check(t, b.commands.Resize(t.Context(), &api.ResizeRequest{Command: "tty", Window: &api.Window{Rows: 30, Cols: 100}}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "tty", Data: []byte("hi\n")}))
 		equal(t, b.attach("tty").out(), "hi\r\n/dev/pts/0\r\n30 100\r\n")
 	},
 	"ClosingATerminalEndsItsInputOnce": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		for id, text := range map[string]string{"whole": "abc\n", "partial": "abc"} {
 			b.must(&api.ExecRequest{Target: key(id), Script: "cat >/first; cat >/second", Pty: &api.Window{Rows: 5, Cols: 6}, Background: true})
-			check(t, b.Input(t.Context(), &api.InputRequest{Command: id, Data: []byte(text)}))
-			check(t, b.Input(t.Context(), &api.InputRequest{Command: id, Close: true}))
-			check(t, b.Input(t.Context(), &api.InputRequest{Command: id, Data: []byte("more\n"), Close: true}))
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: id, Data: []byte(text)}))
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: id, Close: true}))
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: id, Data: []byte("more\n"), Close: true}))
 			eventually(t, "cat has read more", func() bool { return strings.Contains(b.sh("cat /first /second 2>/dev/null; true"), "more") })
 			equal(t, b.sh("cat /first; echo -; cat /second; rm /first /second"), text+"-\nmore\n")
 		}
@@ -132,20 +133,19 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 		b.must(&api.ExecRequest{Target: key("slow"), Background: true, Argv: []string{"sleep", "1000"}, Timeout: durationpb.New(2 * time.Second)})
 		b.parkWhenIdle()
 		eventually(t, "the command has been killed", func() bool {
-			b.commands.mu.Lock()
-			defer b.commands.mu.Unlock()
-			return b.commands.list[0].Exit != nil
+			c, _ := b.commands.Peek("slow")
+			return c.Exit != nil
 		})
 	},
 	"SignalAndList": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.must(&api.ExecRequest{Target: key("nap"), Argv: []string{"sleep", "1000"}, Background: true, Tag: "tag"})
-		list, err := b.ListCommands(t.Context())
+		list, err := b.commands.ListCommands(t.Context())
 		check(t, err)
 		equal(t, fmt.Sprint(len(list), list[0].Tag), "1tag")
-		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "nap", Signal: 2}))
+		check(t, b.commands.Signal(t.Context(), &api.SignalRequest{Command: "nap", Signal: 2}))
 		equal(t, b.attach("nap").exit.Signal, 2)
-		wantKind(t, b.Signal(t.Context(), &api.SignalRequest{Command: "other", Signal: 2}), api.NotFound)
+		wantKind(t, b.commands.Signal(t.Context(), &api.SignalRequest{Command: "other", Signal: 2}), api.NotFound)
 	},
 	"LeftoversNeitherDelayNorBlock": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
@@ -166,7 +166,7 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 		all.Wait()
 		equal(t, b.must(&api.ExecRequest{Target: key("k"), Script: req.Script, StdoutOffset: 3}).out(), "lo\n")
 		b.makeStale("k")
-		for range keptResults + 1 {
+		for range command.KeptResults + 1 {
 			b.sh("true")
 		}
 		_, err := b.exec(req)
@@ -179,7 +179,7 @@ dpkg-deb -Znone -b p >&2; apt-get install -y ./p.deb >&2; su agent -c 'as-mail -
 		for {
 			// The last event before each cut is sent but never arrives.
 			events, req := 0, &api.ExecRequest{Target: key("k"), Script: "seq -f %099.0f 120000", StdoutOffset: uint64(len(r.out()))}
-			err := b.Exec(context.Background(), req, func(e *api.ExecEvent) error {
+			err := b.commands.Exec(context.Background(), req, func(e *api.ExecEvent) error {
 				if events++; events == 9 {
 					return cut
 				} else if events == 8 && e.GetExit() == nil {

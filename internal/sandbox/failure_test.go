@@ -9,14 +9,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 )
 
 var failureTests = map[string]func(*testing.T, *yard){
 	"ADamagedCaptureIsNotBuiltOn": testADamagedCaptureIsNotBuiltOn,
 	"APanicEndsOnlyItsSandbox": func(t *testing.T, y *yard) {
 		victim, neighbour := y.create(t, nil), y.create(t, nil)
-		err := victim.Exec(t.Context(), &api.ExecRequest{Script: "sleep 600"}, func(*api.ExecEvent) error { panic("planted") })
+		err := victim.commands.Exec(t.Context(), &api.ExecRequest{Script: "sleep 600"}, func(*api.ExecEvent) error { panic("planted") })
 		wantKind(t, err, api.SandboxLost)
 		wantKind(t, victim.Err(), api.SandboxLost)
 		equal(t, neighbour.sh("echo well"), "well\n")
@@ -25,14 +25,14 @@ var failureTests = map[string]func(*testing.T, *yard){
 		parent := y.create(t, nil)
 		parent.sh(startCounter)
 		other := y.another(t, 1<<30, Config{})
-		other.connect = func(*commands, *jail.Jail, map[uint64]*os.File) error { return unix.EMFILE }
+		other.connect = func(*command.Table, *command.Run, map[uint64]*os.File) error { return unix.EMFILE }
 		wantKind(t, other.start(t, parent.snapshot(), Options{Child: true}).Err(), api.SandboxLost)
 	},
 	"ACommandHearsThatEveryWakeIsDenied": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		started, ended := make(chan struct{}), make(chan error)
 		go func() {
-			ended <- b.Exec(t.Context(), &api.ExecRequest{Target: key("k"), Argv: []string{"cat"}, KeepStdin: true}, func(e *api.ExecEvent) error {
+			ended <- b.commands.Exec(t.Context(), &api.ExecRequest{Target: key("k"), Argv: []string{"cat"}, KeepStdin: true}, func(e *api.ExecEvent) error {
 				if e.GetStarted() != nil {
 					close(started)
 				}
@@ -50,7 +50,7 @@ var failureTests = map[string]func(*testing.T, *yard){
 
 		rename("proc", "etc/group")
 		rename("old", "proc")
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("still here"), Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("still here"), Close: true}))
 		equal(t, b.attach("k").out(), "still here")
 	},
 	"AStartThatIsAlwaysDeniedSaysSo": func(t *testing.T, y *yard) {
@@ -88,7 +88,7 @@ var failureTests = map[string]func(*testing.T, *yard){
 		y = y.another(t, 256<<20, Config{})
 		for range 3 { // the loss may be noticed before the command's end
 			b := y.create(t, nil)
-			err := b.Exec(t.Context(), &api.ExecRequest{Script: `exec 2>/dev/null; python3 -c 'x = b"x" * (400 << 20)' || exit 1`}, func(e *api.ExecEvent) error {
+			err := b.commands.Exec(t.Context(), &api.ExecRequest{Script: `exec 2>/dev/null; python3 -c 'x = b"x" * (400 << 20)' || exit 1`}, func(e *api.ExecEvent) error {
 				if e.GetExit() != nil {
 					t.Errorf("it ended with %v", e.GetExit())
 				}

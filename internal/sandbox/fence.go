@@ -33,7 +33,7 @@ func (rt *Runtime) TakeOverFreeze() (release func()) {
 		frozen.Add(1)
 		released.Go(func() {
 			giveUp := time.AfterFunc(takeOverTimeout, func() {
-				s.harm(fenced + cutShort)
+				s.commands.Harm(fenced + cutShort)
 				frozen.Done()
 			})
 			thaw := r.jail.Fence()
@@ -63,7 +63,7 @@ func (s *Sandbox) hideFreeze(r *run, thaw func()) {
 	}
 	missed := func() {
 		if fault != "" {
-			s.harm(fault + cutShort)
+			s.commands.Harm(fault + cutShort)
 		}
 	}
 	if s.stalls.InterruptionSince(began) == "" {
@@ -73,5 +73,5 @@ func (s *Sandbox) hideFreeze(r *run, thaw func()) {
 	threads := r.threads() // while none can end
 	rested := r.processes.HideFreeze(thaw, missed, began)
 	maps.DeleteFunc(threads, func(thread int, _ uint32) bool { return rested[thread] })
-	s.markHeldUp(began, slices.Collect(maps.Values(threads)))
+	s.commands.MarkHeldUp(began, slices.Collect(maps.Values(threads)))
 }

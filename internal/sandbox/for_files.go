@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 )
 
@@ -26,10 +27,10 @@ func (s forFiles) WatchCopy() (done func()) { return s.watchCopy() }
 
 func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, files.Root) error) error {
 	return s.call(ctx, func(ctx context.Context) error {
-		if err := s.catchUp(ctx); err != nil {
+		if err := s.commands.CatchUp(ctx); err != nil {
 			return err
 		}
-		return s.once(ctx, key, func(*run) error {
+		return s.commands.Once(ctx, key, func(*command.Run) error {
 			err := f(ctx, s.rootFS())
 			return cmp.Or(s.checkDisk(), err)
 		})
@@ -37,7 +38,7 @@ func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, 
 }
 
 func (s forFiles) TellOfMarks(kind, path string, accepted bool) error {
-	return s.tellOfMarks(kind, path, accepted)
+	return s.commands.TellOfMarks(kind, path, accepted)
 }
 
 func (s forFiles) CopiedUp(ctx context.Context, inode uint64) error {

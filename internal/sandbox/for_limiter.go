@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/panics"
@@ -64,5 +65,5 @@ func (s forLimiter) DropCopies() {
 	if err != nil {
 		slog.Debug("cannot drop the copies that a sandbox's processes have been given", "sandbox", s.id, "err", err)
 	}
-	s.noteCopiesDropped(s.limited, began)
+	s.commands.NoteCopiesDropped(maps.Values(s.limited.threads()), began)
 }

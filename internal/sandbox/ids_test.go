@@ -32,7 +32,7 @@ print(memoryview(pair[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)).
 			stat, err := b.Files().Stat(t.Context(), &api.PathRequest{Path: "/d/f"})
 			check(t, err)
 			equal(t, [2]uint32{stat.Info.Uid, stat.Info.Gid}, [2]uint32{197609, 1516583083})
-			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 			equal(t, b.attach("k").out(), "(65536, 65536, 65536) (65536, 2147483648) 65536 (65536, 2147483648)\n[65536, 2147483648]\n")
 			equal(t, b.sh("chown 3000000000 /d/f 2>/dev/null || echo refused"), "refused\n")
 		})

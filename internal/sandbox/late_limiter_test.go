@@ -53,7 +53,7 @@ func TestALateLimiterStillCounts(t *testing.T) {
 				resume()
 			}
 			var out result
-			err := b.Attach(t.Context(), &api.AttachRequest{Command: "holder"}, out.take)
+			err := b.commands.Attach(t.Context(), &api.AttachRequest{Command: "holder"}, out.take)
 			if api.KindOf(api.Uninterrupted(err)) != api.OutOfMemory {
 				t.Errorf("late %v: 400 MiB were held for 20 s under a limit of 128: %q, %v", late, out.out(), err)
 			}

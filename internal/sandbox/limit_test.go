@@ -57,7 +57,7 @@ func testMemoryLimitCountsAllMemory(t *testing.T, y *yard) {
 				b = interlude(b, y)
 			}
 			b.tell(grow + "; time.sleep(20); os._exit(0)")
-			wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+			wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 			equal(t, b.sh("echo fine"), "fine\n")
 		})
 	}
@@ -96,7 +96,7 @@ func testPageTablesAreLimited(t *testing.T, y *yard) {
 	b.tell("area.resize(1 << 30); area[::2 << 20]")
 	equal(t, b.sh("cat /out"), "done\n")
 	b.tell("time.sleep(1); area.resize(16 << 30); area[::2 << 20]; os._exit(0)")
-	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+	wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 	equal(t, neighbour.sh("echo fine"), "fine\n")
 }
 
@@ -111,7 +111,7 @@ func testSharedMemoryCounts(t *testing.T, y *yard) {
 	b.tell("[os.fork() or os._exit(time.sleep(60) or 0) for _ in range(40)]")
 	equal(t, b.sh("cat /out"), "done\n")
 	b.tell(`fd = os.memfd_create("x"); [(os.write(fd, bytes(1 << 20)), time.sleep(0.002)) for _ in range(400)]; time.sleep(20); os._exit(0)`)
-	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+	wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 }
 
 // startForked returns a sandbox of 128 MiB whose Python has 20 MiB of changed pages in the pager, and 30 children

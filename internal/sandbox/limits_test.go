@@ -60,7 +60,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 		_, err := b.exec(&api.ExecRequest{Script: "true"})
 		wantKind(t, err, api.LimitExceeded)
 		equal(t, neighbour.sh("echo fine | cat"), "fine\n")
-		check(t, b.Signal(t.Context(), &api.SignalRequest{Command: "bomb", Signal: 9}))
+		check(t, b.commands.Signal(t.Context(), &api.SignalRequest{Command: "bomb", Signal: 9}))
 		eventually(t, "the bomb is gone", func() bool { return b.Usage().Threads == 0 })
 		equal(t, b.sh("echo fine"), "fine\n")
 	},
@@ -103,11 +103,11 @@ var limitTests = map[string]func(*testing.T, *yard){
 
 		b.must(&api.ExecRequest{Target: key("log"), Script: "seq -f %099.0f 120000; touch /done", Background: true})
 		b.sh("until [ -e /done ]; do sleep 0.05; done")
-		wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "log"}, (&result{}).take), api.LimitExceeded)
+		wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "log"}, (&result{}).take), api.LimitExceeded)
 	},
 	"LosingInitFailsTheSandbox": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
-		err := b.Exec(t.Context(), &api.ExecRequest{Script: "sleep 1000"}, func(e *api.ExecEvent) error {
+		err := b.commands.Exec(t.Context(), &api.ExecRequest{Script: "sleep 1000"}, func(e *api.ExecEvent) error {
 			if e.GetStarted() == nil {
 				t.Errorf("got %v from a sandbox that was lost", e)
 				return nil

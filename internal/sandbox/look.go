@@ -3,55 +3,17 @@ package sandbox
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // This reads what a sandbox's threads wait for. Requests do not say whom they hold up: siblings that want the same page
 // send one, and the others wait for it inside the kernel. Unlike stat, the files read here take no lock that a waiting thread may hold.
-
-// sleepPlaces are parts of the names of the kernel's functions. The first that matches decides.
-var sleepPlaces = []struct {
-	wait  stall.Wait
-	names []string
-}{
-	{stall.Asleep, []string{"vfork", "kernel_clone", "refrigerator"}},
-	{stall.ForSharedFile, []string{"fuse_file_llseek"}},
-	{stall.ForFile, []string{"fuse", "request_wait_answer"}},
-	{stall.ForMemory, []string{"userfault"}},
-	{stall.ForDaemon, []string{"seccomp"}},
-	{stall.ForPage, []string{"folio_wait", "folio_lock"}},
-	{stall.ForDisk, []string{"_dio_", "submit_bio", "blk_", "rq_qos", "dirty_pages", "_buffer", "jbd2", "ext4_", "wb_wait"}},
-}
-
-// waitOf judges a thread by its status, and by the function in which it sleeps.
-func waitOf(thread int, status tracee.Fields) stall.Wait {
-	state := status.Get("State")
-	if strings.HasPrefix(state, "R") {
-		return stall.Runnable
-	}
-	function, _ := tracee.ReadFile(thread, "wchan") // one that has ended waits for nothing
-	return waitIn(state, function)
-}
-
-func waitIn(state, function string) stall.Wait {
-	deep := strings.HasPrefix(state, "D")
-	for _, place := range sleepPlaces {
-		matches := slices.ContainsFunc(place.names, func(name string) bool { return strings.Contains(function, name) })
-		if matches && (deep || place.wait != stall.ForDisk) {
-			return place.wait
-		}
-	}
-	if deep || strings.HasPrefix(state, "t") { // as in a capture
-		return stall.ForOther
-	}
-	return stall.Asleep
-}
 
 // A seenThread is as it was at the last look.
 type seenThread struct {
@@ -149,7 +111,7 @@ func lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) 
 	moved := was.since.IsZero() || t.runs != was.runs || t.ran != was.ran
 	if moved || was.wait != stall.Asleep {
 		status, _ := tracee.ReadFields(id, "status")
-		t.wait, t.process, t.session = waitOf(id, status), int(status.Uint("Tgid", 10)), sessionOf(status)
+		t.wait, t.process, t.session = stall.WaitOf(id, status), int(status.Uint("Tgid", 10)), stall.SessionOf(status)
 	}
 	if moved || t.wait != was.wait {
 		t.since = now
@@ -164,10 +126,10 @@ func lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) 
 }
 
 // waiters returns the threads that wait for the host, but init.
-func (w *threadWatch) waiters(r *run) (threads []seenThread) {
+func (w *threadWatch) waiters(r *run) (threads []command.Thread) {
 	for id, t := range w.threads {
 		if t.wait.OnHost() && id != r.jail.PID() {
-			threads = append(threads, t)
+			threads = append(threads, command.Thread{Process: t.process, Session: t.session})
 		}
 	}
 	return threads
@@ -181,7 +143,7 @@ func (s *Sandbox) awaitsHost() bool {
 	r := s.current()
 	return r != nil && slices.ContainsFunc(r.jail.Cgroup().ThreadIDs(), func(thread int) bool {
 		status, _ := tracee.ReadFields(thread, "status")
-		return waitOf(thread, status).OnHost()
+		return stall.WaitOf(thread, status).OnHost()
 	})
 }
 

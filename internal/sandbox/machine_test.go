@@ -66,7 +66,7 @@ print(fails(os.sched_setaffinity, child.pid, {1}))'`
 	before := b.sh(hostProcessors)
 	b = b.move(y)
 	equal(t, b.sh(hostProcessors), before)
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	r := b.attach("k")
 	equal(t, r.out()+r.stderr.String(), "True 4096\n{1} {0} b'1\\n'\nEINVAL ESRCH EPERM\n-1 0 True\nEPERM\n")
 }

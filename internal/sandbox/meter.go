@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -95,25 +96,25 @@ func (s *Sandbox) measure(status *health.Status, all waiters) {
 	g.at, g.status, g.look = now, status, look
 
 	verdict := stall.Judge(look, conditions)
-	var waiting []seenThread
+	var waiting []command.Thread
 	if (verdict.Fault || verdict.Late > 0) && r != nil && !look.Restoring && !r.jail.Frozen() { // frozen threads may only seem to wait
 		waiting = g.threads.waiters(r)
 	}
 	if verdict.Fault {
 		began := later(g.waitingSince, status.Outage.Since)
 		s.stalls.Await(status.Outage, began, status.At)
-		s.markHeldUp(began, sessionsOf(waiting))
+		s.commands.MarkHeldUp(began, sessionsOf(waiting))
 		return
 	}
 	s.stalls.Charge(since, verdict)
 	if verdict.Late > 0 {
-		s.noteLate(waiting)
+		s.commands.NoteLate(waiting)
 	}
 }
 
-func sessionsOf(threads []seenThread) (sessions []uint32) {
+func sessionsOf(threads []command.Thread) (sessions []uint32) {
 	for _, t := range threads {
-		sessions = append(sessions, t.session)
+		sessions = append(sessions, t.Session)
 	}
 	return sessions
 }
@@ -124,3 +125,9 @@ func later(a, b time.Time) time.Time {
 	}
 	return b
 }
+
+// Stalls is where to report that the sandbox is held up.
+func (s *Sandbox) Stalls() *stall.Meter { return s.stalls }
+
+// Stalls is where to report that all sandboxes are held up.
+func (rt *Runtime) Stalls() *stall.Tracker { return rt.stalls }

@@ -84,7 +84,7 @@ func (rt *Runtime) CloseEgress(closed bool) { rt.egressClosed.Store(closed) }
 func (s *Sandbox) withholdsEgress() bool {
 	closed := s.rt.egressClosed.Load()
 	if closed {
-		s.harm("its host refused a connection, as it cannot tell which addresses are the cluster's")
+		s.commands.Harm("its host refused a connection, as it cannot tell which addresses are the cluster's")
 	}
 	return closed
 }

@@ -64,7 +64,7 @@ except ConnectionError:
     print("reset")'`})
 		root := parent.snapshot()
 		finish := func(b box) string {
-			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("x\n")}))
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("x\n")}))
 			return b.attach("k").out()
 		}
 		equal(t, finish(parent), "connected\nb'x'\n")

@@ -77,10 +77,10 @@ print([connect(n).execute("select sum(n) from t").fetchone()[0] for n in range(8
 	b.must(&api.ExecRequest{Target: key("k"), Script: script, KeepStdin: true, Background: true})
 	b.sh("until [ -e /filled ]; do sleep 0.02; done")
 	b.offloadWhenIdle()
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	b.sh("until [ -e /opened ]; do sleep 0.02; done")
 	b = b.move(y)
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	r := b.attach("k")
 	equal(t, r.out()+r.stderr.String(), "[3, 3, 3, 3, 3, 3, 3, 3]\n")
 }

@@ -39,7 +39,7 @@ input()'`
 	}
 	var told sync.WaitGroup
 	for _, b := range fillers {
-		told.Go(func() { _ = b.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}) })
+		told.Go(func() { _ = b.commands.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}) })
 	}
 	told.Wait()
 	eventually(t, "a sandbox is lost, though nobody calls it", func() bool {

@@ -141,15 +141,15 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		return false, nil
 	}
 	// With its pipes held, only its own timers and the outside can rouse an idle sandbox.
-	s.commands.hold()
+	s.commands.Hold()
 	still := s.spec.GetStillBetweenCalls() && !s.inCall()
 	connected := r.jail.Network().Connections() > 0 // one that ends from here on may leave its answer unread
 	idle, next, err := r.processes.Idle()
-	if err != nil || !idle || connected || s.commands.flowing() {
+	if err != nil || !idle || connected || s.commands.Flowing() {
 		next = 0
 	}
 	if !still && next < atLeast {
-		s.commands.release()
+		s.commands.Release()
 		return false, nil
 	}
 	var asked time.Time
@@ -163,7 +163,7 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		return still || next >= atLeast
 	}
 	if _, err := s.capture(ctx, purpose{optional: atLeast > 0, confirm: confirm}); err != nil || !s.Parked() {
-		s.commands.release() // a capture that was refused has not
+		s.commands.Release() // a capture that was refused has not
 		return false, err
 	}
 	running := s.stalls.Charging()
@@ -273,7 +273,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		return classify(s.launch(s.life, s.image, process.RestoreOptions{Occasion: process.Waking}))
 	})
 	if err == nil || api.KindOf(err) == api.Incompatible {
-		s.commands.setDenied(err)
+		s.commands.SetDenied(err)
 	}
 	if err != nil {
 		if api.KindOf(err) == api.Corrupt {

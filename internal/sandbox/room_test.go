@@ -37,7 +37,7 @@ func keepOpen(b box, program string) {
 
 func finishKeeper(b box, program string) string {
 	b.t.Helper()
-	check(b.t, b.Input(b.t.Context(), &api.InputRequest{Command: "keeper", Data: []byte(program + "\n")}))
+	check(b.t, b.commands.Input(b.t.Context(), &api.InputRequest{Command: "keeper", Data: []byte(program + "\n")}))
 	r := b.attach("keeper")
 	return r.out() + r.stderr.String()
 }

@@ -69,7 +69,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	gauge := newGauge(shown.MemoryBytes)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
 		Shown: shown, Live: s.liveFiles(gauge), InitStreams: s.level >= level.Two,
-		Root: int(root.Fd()), Owner: s.owner, Offsets: s.clockOffsets(), OnExit: s.commands.hearExits(),
+		Root: int(root.Fd()), Owner: s.owner, Offsets: s.clockOffsets(), OnExit: s.commands.HearExits(),
 		MemoryBytes: s.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
 	if err != nil && s.trial && !isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP) { // only those can come from its files
@@ -109,7 +109,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return err
 	}
 	j.WrapThaws(func(thaw func()) { s.hideFreeze(r, thaw) })
-	j.Network().OnFenceReset(func() { s.harm("its host could not reach etcd, and reset its outside connections") })
+	j.Network().OnFenceReset(func() { s.commands.Harm("its host could not reach etcd, and reset its outside connections") })
 	r.processes.SetLevel(s.level)
 	r.processes.SetFreezer(j)
 	r.processes.SetDisk(process.Disk{Tree: s.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.disk.OpenWritten, Filler: s.disk, Copying: s.watchCopy})
@@ -132,7 +132,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	s.ran = true
 	s.reviewAgenda()
 	s.agenda = nil
-	if err := s.rt.connect(s.commands, j, streams); err != nil {
+	if err := s.rt.connect(s.commands, r.forCommands(), streams); err != nil {
 		// The processes have run, so the image is of no use for another try.
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
 		return err
@@ -222,10 +222,6 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 	return streams, err
 }
 
-func (s *Sandbox) outOfMemory() *api.Failure {
-	return &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as the sandbox passed its memory limit"}
-}
-
 // retire ends the current run. The caller holds the whole gate.
 func (s *Sandbox) retire(r *run) {
 	used := r.jail.Cgroup().CPUMicros()
@@ -234,7 +230,7 @@ func (s *Sandbox) retire(r *run) {
 	s.cpuMicros += used
 	s.mu.Unlock()
 	r.jail.Kill()
-	s.commands.disconnect()
+	s.commands.Disconnect()
 	// Waiting lets the next run take the same file locks, and the host count the memory as free.
 	r.close()
 }
@@ -278,12 +274,6 @@ func memoryBytes(image *process.Image) (bytes uint64) {
 	return bytes
 }
 
-func closeAll(fds ...int) {
-	for _, fd := range fds {
-		_ = unix.Close(fd) // nothing is buffered in these
-	}
-}
-
 func stateBytes(image *process.Image) int64 {
 	if image == nil {
 		return 0
@@ -300,3 +290,6 @@ func (rt *Runtime) PagedFrom(id pack.ID) (ids []string) {
 	}
 	return ids
 }
+
+// closeFile closes f, which may be nil or closed already.
+func closeFile(f *os.File) { _ = f.Close() }

@@ -7,14 +7,10 @@
 //   - Whatever changes a sandbox from outside holds its gate, and a capture
 //     holds the gate alone. So a call's effect and its idempotency key are in a
 //     snapshot together or not at all.
-//   - Each byte of a command's output is in the kernel's pipe or in the command
-//     table, and a capture sees both at one instant.
-//   - No pipe is read, written or closed under commands.mu: a program that waits
-//     in splice holds the pipe's lock, and those calls wait for it.
 //   - A capture is restored once, on trial, before it is given out and before anything is taken from its processes (trial.go).
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
-// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, Sandbox.reviewing, commands.mu, Sandbox.mu, Runtime.mu.
+// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, Sandbox.reviewing, command.Table.mu, Sandbox.mu, Runtime.mu.
 // Sandbox.mu is never held across a call that a sandbox could make wait.
 package sandbox
 
@@ -40,13 +36,13 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
-	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -103,20 +99,15 @@ type Runtime struct {
 	pager    *pager.Pager
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
-	spool    *spool.Pool
+	commands *command.Host
 	stalls   *stall.Tracker
 	health   *health.Monitor
 	grown    hostGrowth
-	// results counts the commands that have ended and are remembered.
-	results atomic.Int64
-	// waitingBodies is for AwaitWith, in bytes.
-	waitingBodies atomic.Int64
 	// trialBytes is the memory that trials have claimed.
 	trialBytes atomic.Int64
-	// capacity is for LimitMemory, frozen for Frozen in nanoseconds, and slowFloods for SlowFloods.
-	capacity   atomic.Uint64
-	frozen     atomic.Int64
-	slowFloods atomic.Bool
+	// capacity is for LimitMemory, and frozen for Frozen in nanoseconds.
+	capacity atomic.Uint64
+	frozen   atomic.Int64
 	// largeStart has sandboxes with much kernel state start one at a time: all of it passes through our memory.
 	largeStart *semaphore.Weighted
 	// mapsLayers is set on a kernel that cannot idmap an overlay.
@@ -127,11 +118,8 @@ type Runtime struct {
 	copyUpTo atomic.Uint64 // see allowReadAhead
 	// mostMemory is what one sandbox can have when all the others are parked.
 	mostMemory uint64
-	// mostThreads is the limit on all sandboxes' threads, and crowdedAt when they were last seen near it.
-	mostThreads uint64
-	crowdedAt   atomic.Pointer[time.Time]
 	// connect is a variable so that tests can fail the step that follows a restore.
-	connect func(*commands, *jail.Jail, map[uint64]*os.File) error
+	connect func(*command.Table, *command.Run, map[uint64]*os.File) error
 	stop    context.CancelFunc
 	// silence is longestSilence, but in tests.
 	silence time.Duration
@@ -189,10 +177,10 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
 	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk, Store: cfg.Store})
-	rt.spool = spool.NewPool(spool.Config{Memory: cfg.StreamMemory, Disk: streamDisk * cfg.StreamMemory, Dir: cfg.Dir, AdmitDisk: cfg.AdmitCapture})
+	rt.commands = command.NewHost(cfg.Ceiling, cfg.StreamMemory, cfg.Dir, cfg.AdmitCapture)
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
-	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*commands).connect
-	rt.ceiling, rt.mostThreads = limit, cfg.Ceiling.MaxProcesses()
+	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*command.Table).Connect
+	rt.ceiling = limit
 	rt.silence, rt.began = longestSilence, time.Now()
 	rt.pager, err = pager.New(pager.Config{
 		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
@@ -241,7 +229,7 @@ func (rt *Runtime) Close() error {
 	}
 	rt.stop()
 	rt.work.Wait()
-	rt.spool.Close()
+	rt.commands.Close()
 	rt.overruns.Close()
 	return errors.Join(rt.jails.Close(), rt.disks.Close(), rt.pager.Close())
 }
@@ -341,4 +329,24 @@ func (s *Sandbox) awaits(firstID int, paths []string) bool {
 func (rt *Runtime) failedReads(ctx context.Context) (int64, error) {
 	stats, err := rt.cfg.Files.Stats(ctx)
 	return stats.Retries, err
+}
+
+const threadsInterval = 100 * time.Millisecond
+
+func (rt *Runtime) watchThreads(ctx context.Context) {
+	ticker := time.NewTicker(threadsInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if !rt.commands.Crowded() {
+			continue
+		}
+		for _, s := range rt.list() {
+			s.commands.ReviewForks()
+		}
+	}
 }

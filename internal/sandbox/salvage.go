@@ -66,7 +66,7 @@ func (s *Sandbox) captureRationed(ctx context.Context, p purpose) (c *Capture, e
 // dropProcesses needs the whole gate.
 func (s *Sandbox) dropProcesses() {
 	if r := s.current(); r != nil {
-		s.commands.hold() // these deaths are no results
+		s.commands.Hold() // these deaths are no results
 		s.retire(r)
 	}
 	s.setImage(&process.Image{}, 0)
@@ -94,7 +94,7 @@ func (s *Sandbox) loseMemory(damage error) {
 		return
 	}
 	slog.Error("a sandbox has lost its processes", "sandbox", s.id, "error", damage)
-	s.commands.setDenied(why)
+	s.commands.SetDenied(why)
 	go func() {
 		defer panics.Recover(s.loseTo)
 		_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context

@@ -17,6 +17,7 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -66,7 +67,7 @@ type Sandbox struct {
 	tree     snapshot.Tree // the files that it started with
 	origin   []pack.ID
 	offsets  jail.Clocks // as of Start; see clockOffsets
-	commands *commands
+	commands *command.Table
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
@@ -77,12 +78,9 @@ type Sandbox struct {
 	// leftImage is when it or an ancestor was started from an image.
 	leftImage time.Time
 	fromImage bool // see Options
-	// waitingBodies is its part of the Runtime's.
-	waitingBodies atomic.Int64
 
 	grown   ownGrowth
 	reading reading
-	late    lateWork
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 	// booting is set while Start restores it.
@@ -211,11 +209,11 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
 	s.reading = reading{at: time.Now(), status: rt.health.Status()}
 	if !opts.Child {
-		chargePause(state.Commands)
-		interruptForWallClock(state.Commands, state.Agenda, time.Now())
+		state.Commands.ChargePause()
+		state.Commands.InterruptForWallClock(state.Agenda.GetWallDeadlines(), time.Now())
 	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
-	s.commands = newCommands(s, state.Commands, opts.Child && !own)
+	s.commands = s.newTable(state.Commands, opts.Child && !own)
 	if !opts.Child {
 		s.reviewDisplacement(opts.Displaced, state.Commands)
 	}
@@ -233,7 +231,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.booting.Store(true)
 	defer s.booting.Store(false)
 	defer s.stalls.Begin(stall.Pause, "it is being restored")()
-	s.commands.openAccounts()
+	s.commands.OpenAccounts()
 	if err := s.contain(func() error { return s.boot(ctx, root, manifest, state, opts.Child) }); err != nil {
 		if s.ran {
 			s.end(api.Errorf(api.SandboxLost, "it failed just after it had started: %v", err))
@@ -422,11 +420,6 @@ func (s *Sandbox) inside(ctx context.Context, f func(*run) error) error {
 	}
 }
 
-// once is inside for a change: f is skipped if it has succeeded under this key before.
-func (s *Sandbox) once(ctx context.Context, key string, f func(*run) error) error {
-	return s.inside(ctx, func(r *run) error { return s.commands.once(ctx, key, func() error { return f(r) }) })
-}
-
 // IdleSince returns when the last call ended, or now if one is in progress.
 func (s *Sandbox) IdleSince() time.Time {
 	s.mu.Lock()
@@ -524,7 +517,7 @@ func (s *Sandbox) free() {
 	if r != nil {
 		r.close()
 	}
-	s.commands.close()
+	s.commands.Close()
 	s.stalls.Close()
 	closeFile(s.root)
 	closeFile(s.users)

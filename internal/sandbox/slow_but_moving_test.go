@@ -50,7 +50,7 @@ func TestAPauseWaitsForAFirstWriteThatMoves(t *testing.T) {
 			check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))
 		}
 	}
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	time.Sleep(20 * time.Millisecond)
 	crawl(y.silence / 2)
 	paused := b.stopMeanwhile()

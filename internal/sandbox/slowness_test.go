@@ -9,18 +9,17 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 func (b box) stalledSoFar(id string) *api.Stalled {
-	c := b.commands.find(id)
-	b.commands.mu.Lock()
-	defer b.commands.mu.Unlock()
+	c, _ := b.commands.Peek(id)
 	if c.Exit != nil {
 		return c.Exit.Stalled
 	}
-	return c.stalled()
+	return c.Stalled
 }
 
 // beLate has the sandbox's threads wait for a slow store for a moment, and be charged as the meter would.
@@ -28,12 +27,12 @@ func (b box) beLate() {
 	const late = 100 * time.Millisecond
 	since := time.Now()
 	time.Sleep(late)
-	var threads []seenThread
+	var threads []command.Thread
 	for thread := range b.current().threads() {
-		threads = append(threads, seenThread{process: thread})
+		threads = append(threads, command.Thread{Process: thread})
 	}
 	b.stalls.Charge(since, stall.Verdict{Cause: stall.Store, Waited: late, Late: late, Reason: stall.SlowStore})
-	b.noteLate(threads)
+	b.commands.NoteLate(threads)
 }
 
 func TestAnAlarmThatKillsInterruptsACommandThatIsBehind(t *testing.T) {
@@ -45,9 +44,9 @@ func TestAnAlarmThatKillsInterruptsACommandThatIsBehind(t *testing.T) {
 		for b.beLate(); behind && b.stalls.Lag() < 2*stall.Tolerated; {
 			b.beLate()
 		}
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 		exit := b.attach("k").exit
-		equal(t, exit.Code, alarmCode)
+		equal(t, exit.Code, command.AlarmCode)
 		b.wantInterrupted(exit, behind)
 	}
 }
@@ -80,7 +79,7 @@ func TestASlowStoreInterruptsOnlyForATimerThatFallsDue(t *testing.T) {
 				stalled := b.stalledSoFar("k")
 				return stalled.Interrupted || !test.interrupted && stalled.StoreUs > 2e6
 			})
-			check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 			exit := b.attach("k").exit
 			equal(t, exit.Code, 0)
 			b.wantInterrupted(exit, test.interrupted)
@@ -128,7 +127,7 @@ for i in itertools.count(): os.path.exists(f"/usr/lib/{i}")'`})
 	check(t, unix.Kill(y.env.ServerPID, unix.SIGSTOP))
 	time.Sleep(800 * time.Millisecond)
 	check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))
-	exit := api.FailureOf(b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take)).GetExit()
+	exit := api.FailureOf(b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take)).GetExit()
 	if had := time.Duration(exit.GetTiming().GetRunUs())*time.Microsecond - exit.GetStalled().Total(); had < timeout-20*time.Millisecond {
 		t.Errorf("it was killed when it had had %v: %v", had, exit)
 	}
@@ -161,7 +160,8 @@ func TestAStarvedLongJobIsChargedAndGetsATurn(t *testing.T) {
 	stalled := long.stalledSoFar("k")
 	equal(t, stalled.Interrupted, false)
 	equal(t, stalled.QueueUs, 0)
-	if lasted := time.Duration(long.commands.now() - long.commands.find("k").StartedNs); stalled.Total() > lasted {
+	state, _ := long.commands.Peek("k")
+	if lasted := time.Duration(long.now() - state.StartedNs); stalled.Total() > lasted {
 		t.Errorf("in %v it lost %v", lasted, stalled)
 	}
 }

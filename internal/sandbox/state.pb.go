@@ -9,7 +9,7 @@
 package sandbox
 
 import (
-	api "github.com/forkyard/forkyard/api"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -29,13 +29,13 @@ type State struct {
 	// The level that it was saved at.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// A process.Image, less its memory.
-	Processes   []byte        `protobuf:"bytes,2,opt,name=processes,proto3" json:"processes,omitempty"`
-	Needs       string        `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`
-	MonotonicNs int64         `protobuf:"varint,4,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
-	BoottimeNs  int64         `protobuf:"varint,5,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
-	Commands    *CommandTable `protobuf:"bytes,6,opt,name=commands,proto3" json:"commands,omitempty"`
-	Disk        *DiskGrowth   `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
-	Agenda      *Agenda       `protobuf:"bytes,8,opt,name=agenda,proto3" json:"agenda,omitempty"`
+	Processes   []byte                `protobuf:"bytes,2,opt,name=processes,proto3" json:"processes,omitempty"`
+	Needs       string                `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`
+	MonotonicNs int64                 `protobuf:"varint,4,opt,name=monotonic_ns,json=monotonicNs,proto3" json:"monotonic_ns,omitempty"`
+	BoottimeNs  int64                 `protobuf:"varint,5,opt,name=boottime_ns,json=boottimeNs,proto3" json:"boottime_ns,omitempty"`
+	Commands    *command.CommandTable `protobuf:"bytes,6,opt,name=commands,proto3" json:"commands,omitempty"`
+	Disk        *DiskGrowth           `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
+	Agenda      *Agenda               `protobuf:"bytes,8,opt,name=agenda,proto3" json:"agenda,omitempty"`
 	// What a pause could not keep as it was, for whoever resumes it.
 	Warnings []string  `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Room     *DiskRoom `protobuf:"bytes,31,opt,name=room,proto3" json:"room,omitempty"`
@@ -112,7 +112,7 @@ func (x *State) GetBoottimeNs() int64 {
 	return 0
 }
 
-func (x *State) GetCommands() *CommandTable {
+func (x *State) GetCommands() *command.CommandTable {
 	if x != nil {
 		return x.Commands
 	}
@@ -233,69 +233,6 @@ func (x *Agenda) GetBusySessions() []uint32 {
 	return nil
 }
 
-// A Mark says that a fault has touched the processes of a session, and that no caller has been told.
-type Mark struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero stands for any.
-	Session uint32 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	// When the fault began, on the sandbox's monotonic clock.
-	SinceNs       int64  `protobuf:"varint,2,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Mark) Reset() {
-	*x = Mark{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Mark) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Mark) ProtoMessage() {}
-
-func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Mark) GetSession() uint32 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *Mark) GetSinceNs() int64 {
-	if x != nil {
-		return x.SinceNs
-	}
-	return 0
-}
-
-func (x *Mark) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
 // DiskRoom is a process.Image's Room.
 type DiskRoom struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +245,7 @@ type DiskRoom struct {
 
 func (x *DiskRoom) Reset() {
 	*x = DiskRoom{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +257,7 @@ func (x *DiskRoom) String() string {
 func (*DiskRoom) ProtoMessage() {}
 
 func (x *DiskRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +270,7 @@ func (x *DiskRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRoom.ProtoReflect.Descriptor instead.
 func (*DiskRoom) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DiskRoom) GetOwn() int64 {
@@ -371,7 +308,7 @@ type DiskGrowth struct {
 
 func (x *DiskGrowth) Reset() {
 	*x = DiskGrowth{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +320,7 @@ func (x *DiskGrowth) String() string {
 func (*DiskGrowth) ProtoMessage() {}
 
 func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +333,7 @@ func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskGrowth.ProtoReflect.Descriptor instead.
 func (*DiskGrowth) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskGrowth) GetLimit() int64 {
@@ -420,552 +357,11 @@ func (x *DiskGrowth) GetBytes() int64 {
 	return 0
 }
 
-type CommandTable struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Oldest first.
-	Commands []*CommandState `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
-	// Hashes of the latest idempotency keys, oldest first.
-	Keys       []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
-	LastStream uint64   `protobuf:"varint,3,opt,name=last_stream,json=lastStream,proto3" json:"last_stream,omitempty"`
-	// The sandbox that was given the keys.
-	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	// How many of the keys it had at that time on its monotonic clock.
-	OldKeys  uint64  `protobuf:"varint,5,opt,name=old_keys,json=oldKeys,proto3" json:"old_keys,omitempty"`
-	AgedAtNs int64   `protobuf:"varint,6,opt,name=aged_at_ns,json=agedAtNs,proto3" json:"aged_at_ns,omitempty"`
-	Marks    []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
-	// How long its jobs have stood still unknown to their caller, and have yet to make up.
-	OwedNs int64 `protobuf:"varint,50,opt,name=owed_ns,json=owedNs,proto3" json:"owed_ns,omitempty"`
-	// The wall clock at the capture, if a command was running. It tells how long a pause was.
-	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
-	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
-	Log           []byte `protobuf:"bytes,60,opt,name=log,proto3" json:"log,omitempty"`
-	LogDropped    uint64 `protobuf:"varint,61,opt,name=log_dropped,json=logDropped,proto3" json:"log_dropped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommandTable) Reset() {
-	*x = CommandTable{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommandTable) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommandTable) ProtoMessage() {}
-
-func (x *CommandTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommandTable.ProtoReflect.Descriptor instead.
-func (*CommandTable) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *CommandTable) GetCommands() []*CommandState {
-	if x != nil {
-		return x.Commands
-	}
-	return nil
-}
-
-func (x *CommandTable) GetKeys() []uint64 {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *CommandTable) GetLastStream() uint64 {
-	if x != nil {
-		return x.LastStream
-	}
-	return 0
-}
-
-func (x *CommandTable) GetOwner() string {
-	if x != nil {
-		return x.Owner
-	}
-	return ""
-}
-
-func (x *CommandTable) GetOldKeys() uint64 {
-	if x != nil {
-		return x.OldKeys
-	}
-	return 0
-}
-
-func (x *CommandTable) GetAgedAtNs() int64 {
-	if x != nil {
-		return x.AgedAtNs
-	}
-	return 0
-}
-
-func (x *CommandTable) GetMarks() []*Mark {
-	if x != nil {
-		return x.Marks
-	}
-	return nil
-}
-
-func (x *CommandTable) GetOwedNs() int64 {
-	if x != nil {
-		return x.OwedNs
-	}
-	return 0
-}
-
-func (x *CommandTable) GetSavedAtUnixNs() int64 {
-	if x != nil {
-		return x.SavedAtUnixNs
-	}
-	return 0
-}
-
-func (x *CommandTable) GetLog() []byte {
-	if x != nil {
-		return x.Log
-	}
-	return nil
-}
-
-func (x *CommandTable) GetLogDropped() uint64 {
-	if x != nil {
-		return x.LogDropped
-	}
-	return 0
-}
-
-type CommandState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Info  *api.CommandInfo       `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	// Its id is an idempotency key of this sandbox, not of an ancestor.
-	Keyed      bool `protobuf:"varint,2,opt,name=keyed,proto3" json:"keyed,omitempty"`
-	Background bool `protobuf:"varint,3,opt,name=background,proto3" json:"background,omitempty"`
-	// On the sandbox's monotonic clock. A deadline of zero is none.
-	StartedNs  int64        `protobuf:"varint,4,opt,name=started_ns,json=startedNs,proto3" json:"started_ns,omitempty"`
-	DeadlineNs int64        `protobuf:"varint,5,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
-	EndedNs    int64        `protobuf:"varint,6,opt,name=ended_ns,json=endedNs,proto3" json:"ended_ns,omitempty"`
-	MaxOutput  uint64       `protobuf:"varint,7,opt,name=max_output,json=maxOutput,proto3" json:"max_output,omitempty"`
-	Stdout     *OutputState `protobuf:"bytes,8,opt,name=stdout,proto3" json:"stdout,omitempty"`
-	Stderr     *OutputState `protobuf:"bytes,9,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	Stdin      *InputState  `protobuf:"bytes,10,opt,name=stdin,proto3" json:"stdin,omitempty"`
-	// Set once it has ended.
-	Exit *api.Exit `protobuf:"bytes,11,opt,name=exit,proto3" json:"exit,omitempty"`
-	// Why it was, or is about to be, killed.
-	Failure *api.Failure `protobuf:"bytes,12,opt,name=failure,proto3" json:"failure,omitempty"`
-	// While it runs: what it had lost, and how many processes had been killed for memory, before its present jail or host.
-	Stalled         *api.Stalled `protobuf:"bytes,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	EarlierOomKills uint32       `protobuf:"varint,21,opt,name=earlier_oom_kills,json=earlierOomKills,proto3" json:"earlier_oom_kills,omitempty"`
-	// The part of stalled for which the sandbox's own clock stood still, so that its deadline need not move.
-	PausedNs int64 `protobuf:"varint,22,opt,name=paused_ns,json=pausedNs,proto3" json:"paused_ns,omitempty"`
-	// Set from the end of its first process until the last of its output has been read.
-	Ending *Ending `protobuf:"bytes,81,opt,name=ending,proto3" json:"ending,omitempty"`
-	// A caller has asked for its output, and was there when it was saved or had only just gone.
-	Followed bool `protobuf:"varint,82,opt,name=followed,proto3" json:"followed,omitempty"`
-	Awaited  bool `protobuf:"varint,83,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// When a caller was last sent its end, if one was.
-	ToldNs int64 `protobuf:"varint,84,opt,name=told_ns,json=toldNs,proto3" json:"told_ns,omitempty"`
-	// While it runs: the beginning of its entry in the log, unless it is to have none.
-	Entry         *api.LogEntry `protobuf:"bytes,60,opt,name=entry,proto3" json:"entry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommandState) Reset() {
-	*x = CommandState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommandState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommandState) ProtoMessage() {}
-
-func (x *CommandState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommandState.ProtoReflect.Descriptor instead.
-func (*CommandState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *CommandState) GetInfo() *api.CommandInfo {
-	if x != nil {
-		return x.Info
-	}
-	return nil
-}
-
-func (x *CommandState) GetKeyed() bool {
-	if x != nil {
-		return x.Keyed
-	}
-	return false
-}
-
-func (x *CommandState) GetBackground() bool {
-	if x != nil {
-		return x.Background
-	}
-	return false
-}
-
-func (x *CommandState) GetStartedNs() int64 {
-	if x != nil {
-		return x.StartedNs
-	}
-	return 0
-}
-
-func (x *CommandState) GetDeadlineNs() int64 {
-	if x != nil {
-		return x.DeadlineNs
-	}
-	return 0
-}
-
-func (x *CommandState) GetEndedNs() int64 {
-	if x != nil {
-		return x.EndedNs
-	}
-	return 0
-}
-
-func (x *CommandState) GetMaxOutput() uint64 {
-	if x != nil {
-		return x.MaxOutput
-	}
-	return 0
-}
-
-func (x *CommandState) GetStdout() *OutputState {
-	if x != nil {
-		return x.Stdout
-	}
-	return nil
-}
-
-func (x *CommandState) GetStderr() *OutputState {
-	if x != nil {
-		return x.Stderr
-	}
-	return nil
-}
-
-func (x *CommandState) GetStdin() *InputState {
-	if x != nil {
-		return x.Stdin
-	}
-	return nil
-}
-
-func (x *CommandState) GetExit() *api.Exit {
-	if x != nil {
-		return x.Exit
-	}
-	return nil
-}
-
-func (x *CommandState) GetFailure() *api.Failure {
-	if x != nil {
-		return x.Failure
-	}
-	return nil
-}
-
-func (x *CommandState) GetStalled() *api.Stalled {
-	if x != nil {
-		return x.Stalled
-	}
-	return nil
-}
-
-func (x *CommandState) GetEarlierOomKills() uint32 {
-	if x != nil {
-		return x.EarlierOomKills
-	}
-	return 0
-}
-
-func (x *CommandState) GetPausedNs() int64 {
-	if x != nil {
-		return x.PausedNs
-	}
-	return 0
-}
-
-func (x *CommandState) GetEnding() *Ending {
-	if x != nil {
-		return x.Ending
-	}
-	return nil
-}
-
-func (x *CommandState) GetFollowed() bool {
-	if x != nil {
-		return x.Followed
-	}
-	return false
-}
-
-func (x *CommandState) GetAwaited() bool {
-	if x != nil {
-		return x.Awaited
-	}
-	return false
-}
-
-func (x *CommandState) GetToldNs() int64 {
-	if x != nil {
-		return x.ToldNs
-	}
-	return 0
-}
-
-func (x *CommandState) GetEntry() *api.LogEntry {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-type Ending struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As wait(2) gives it.
-	Status uint32 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
-	// How much of its time the command had had by then.
-	UsedNs        int64 `protobuf:"varint,2,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Ending) Reset() {
-	*x = Ending{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Ending) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Ending) ProtoMessage() {}
-
-func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Ending.ProtoReflect.Descriptor instead.
-func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Ending) GetStatus() uint32 {
-	if x != nil {
-		return x.Status
-	}
-	return 0
-}
-
-func (x *Ending) GetUsedNs() int64 {
-	if x != nil {
-		return x.UsedNs
-	}
-	return 0
-}
-
-type OutputState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Names the pipe or terminal to package process; zero once it is closed.
-	Stream uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// The offset of data.
-	Start uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Data  []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// How far any caller has been sent.
-	Sent uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
-	// What came before this offset was dropped while nobody had asked for it, which is no fault.
-	Unwanted      uint64 `protobuf:"varint,25,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OutputState) Reset() {
-	*x = OutputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OutputState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OutputState) ProtoMessage() {}
-
-func (x *OutputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OutputState.ProtoReflect.Descriptor instead.
-func (*OutputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *OutputState) GetStream() uint64 {
-	if x != nil {
-		return x.Stream
-	}
-	return 0
-}
-
-func (x *OutputState) GetStart() uint64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *OutputState) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *OutputState) GetSent() uint64 {
-	if x != nil {
-		return x.Sent
-	}
-	return 0
-}
-
-func (x *OutputState) GetUnwanted() uint64 {
-	if x != nil {
-		return x.Unwanted
-	}
-	return 0
-}
-
-type InputState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero once it is closed. For a terminal it is the same as stdout's.
-	Stream  uint64 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Pending []byte `protobuf:"bytes,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Closing bool   `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
-	// A terminal holds part of a line, as far as its input shows. A build may drop this.
-	MidLine       bool `protobuf:"varint,60,opt,name=mid_line,json=midLine,proto3" json:"mid_line,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InputState) Reset() {
-	*x = InputState{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InputState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InputState) ProtoMessage() {}
-
-func (x *InputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InputState.ProtoReflect.Descriptor instead.
-func (*InputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *InputState) GetStream() uint64 {
-	if x != nil {
-		return x.Stream
-	}
-	return 0
-}
-
-func (x *InputState) GetPending() []byte {
-	if x != nil {
-		return x.Pending
-	}
-	return nil
-}
-
-func (x *InputState) GetClosing() bool {
-	if x != nil {
-		return x.Closing
-	}
-	return false
-}
-
-func (x *InputState) GetMidLine() bool {
-	if x != nil {
-		return x.MidLine
-	}
-	return false
-}
-
 var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd8\x03\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\"\xd8\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -987,11 +383,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\rbusy_sessions\x18, \x03(\rR\fbusySessions\x1a@\n" +
 	"\x12WallDeadlinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"Y\n" +
-	"\x04Mark\x12\x18\n" +
-	"\asession\x18\x01 \x01(\rR\asession\x12\x19\n" +
-	"\bsince_ns\x18\x02 \x01(\x03R\asinceNs\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reasonJ\x04\b\x04\x10\x05\"N\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
 	"\bDiskRoom\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x03R\x03own\x12\x1c\n" +
 	"\tinherited\x18\x02 \x01(\x03R\tinherited\x12\x12\n" +
@@ -1001,64 +393,7 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfirst_bytes\x18\x02 \x01(\x03R\n" +
 	"firstBytes\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xf1\x02\n" +
-	"\fCommandTable\x12:\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
-	"\vlast_stream\x18\x03 \x01(\x04R\n" +
-	"lastStream\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x19\n" +
-	"\bold_keys\x18\x05 \x01(\x04R\aoldKeys\x12\x1c\n" +
-	"\n" +
-	"aged_at_ns\x18\x06 \x01(\x03R\bagedAtNs\x12,\n" +
-	"\x05marks\x18\a \x03(\v2\x16.forkyard.sandbox.MarkR\x05marks\x12\x17\n" +
-	"\aowed_ns\x182 \x01(\x03R\x06owedNs\x12'\n" +
-	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
-	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
-	"\vlog_dropped\x18= \x01(\x04R\n" +
-	"logDropped\"\x8c\x06\n" +
-	"\fCommandState\x12,\n" +
-	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
-	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
-	"\n" +
-	"background\x18\x03 \x01(\bR\n" +
-	"background\x12\x1d\n" +
-	"\n" +
-	"started_ns\x18\x04 \x01(\x03R\tstartedNs\x12\x1f\n" +
-	"\vdeadline_ns\x18\x05 \x01(\x03R\n" +
-	"deadlineNs\x12\x19\n" +
-	"\bended_ns\x18\x06 \x01(\x03R\aendedNs\x12\x1d\n" +
-	"\n" +
-	"max_output\x18\a \x01(\x04R\tmaxOutput\x125\n" +
-	"\x06stdout\x18\b \x01(\v2\x1d.forkyard.sandbox.OutputStateR\x06stdout\x125\n" +
-	"\x06stderr\x18\t \x01(\v2\x1d.forkyard.sandbox.OutputStateR\x06stderr\x122\n" +
-	"\x05stdin\x18\n" +
-	" \x01(\v2\x1c.forkyard.sandbox.InputStateR\x05stdin\x12%\n" +
-	"\x04exit\x18\v \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x12.\n" +
-	"\afailure\x18\f \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12.\n" +
-	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12*\n" +
-	"\x11earlier_oom_kills\x18\x15 \x01(\rR\x0fearlierOomKills\x12\x1b\n" +
-	"\tpaused_ns\x18\x16 \x01(\x03R\bpausedNs\x120\n" +
-	"\x06ending\x18Q \x01(\v2\x18.forkyard.sandbox.EndingR\x06ending\x12\x1a\n" +
-	"\bfollowed\x18R \x01(\bR\bfollowed\x12\x18\n" +
-	"\aawaited\x18S \x01(\bR\aawaited\x12\x17\n" +
-	"\atold_ns\x18T \x01(\x03R\x06toldNs\x12+\n" +
-	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\"9\n" +
-	"\x06Ending\x12\x16\n" +
-	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
-	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\"\x7f\n" +
-	"\vOutputState\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1a\n" +
-	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"s\n" +
-	"\n" +
-	"InputState\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x18\n" +
-	"\apending\x18\x02 \x01(\fR\apending\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosing\x12\x19\n" +
-	"\bmid_line\x18< \x01(\bR\amidLineB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytesB/Z-github.com/forkyard/forkyard/internal/sandboxb\x06proto3"
 
 var (
 	file_internal_sandbox_state_proto_rawDescOnce sync.Once
@@ -1072,47 +407,26 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_sandbox_state_proto_goTypes = []any{
-	(*State)(nil),           // 0: forkyard.sandbox.State
-	(*Agenda)(nil),          // 1: forkyard.sandbox.Agenda
-	(*Mark)(nil),            // 2: forkyard.sandbox.Mark
-	(*DiskRoom)(nil),        // 3: forkyard.sandbox.DiskRoom
-	(*DiskGrowth)(nil),      // 4: forkyard.sandbox.DiskGrowth
-	(*CommandTable)(nil),    // 5: forkyard.sandbox.CommandTable
-	(*CommandState)(nil),    // 6: forkyard.sandbox.CommandState
-	(*Ending)(nil),          // 7: forkyard.sandbox.Ending
-	(*OutputState)(nil),     // 8: forkyard.sandbox.OutputState
-	(*InputState)(nil),      // 9: forkyard.sandbox.InputState
-	nil,                     // 10: forkyard.sandbox.Agenda.WallDeadlinesEntry
-	(*api.CommandInfo)(nil), // 11: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),        // 12: forkyard.v1.Exit
-	(*api.Failure)(nil),     // 13: forkyard.v1.Failure
-	(*api.Stalled)(nil),     // 14: forkyard.v1.Stalled
-	(*api.LogEntry)(nil),    // 15: forkyard.v1.LogEntry
+	(*State)(nil),                // 0: forkyard.sandbox.State
+	(*Agenda)(nil),               // 1: forkyard.sandbox.Agenda
+	(*DiskRoom)(nil),             // 2: forkyard.sandbox.DiskRoom
+	(*DiskGrowth)(nil),           // 3: forkyard.sandbox.DiskGrowth
+	nil,                          // 4: forkyard.sandbox.Agenda.WallDeadlinesEntry
+	(*command.CommandTable)(nil), // 5: forkyard.sandbox.CommandTable
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	5,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
-	4,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
-	1,  // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
-	3,  // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
-	10, // 4: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
-	6,  // 5: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	2,  // 6: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
-	11, // 7: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	8,  // 8: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	8,  // 9: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	9,  // 10: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	12, // 11: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	13, // 12: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	14, // 13: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	7,  // 14: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
-	15, // 15: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	3, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
+	1, // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
+	2, // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
+	4, // 4: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -1126,7 +440,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

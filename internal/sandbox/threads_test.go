@@ -27,7 +27,7 @@ sys.stdin.read()`}})
 		})
 	}
 	finish := func(b box) *result {
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 		return b.attach("k")
 	}
 	wantRefused := func(b box, interrupted bool) {
@@ -54,10 +54,10 @@ func TestACallDoesNotWaitForEverForASandboxThatIsHeld(t *testing.T) {
 	b := newYard(t).create(t, nil)
 	b.must(&api.ExecRequest{Target: key("k"), Script: "read; exit 3", KeepStdin: true, Background: true})
 	b.Hold(true)
-	undo := b.FailWaitsAfter(0, api.Errorf(api.Interrupted, "storage is short"))
-	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take), api.Interrupted)
+	undo := b.commands.FailWaitsAfter(0, api.Errorf(api.Interrupted, "storage is short"))
+	wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take), api.Interrupted)
 	undo()
 	b.Hold(false)
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 	equal(t, b.attach("k").exit.Code, 3)
 }

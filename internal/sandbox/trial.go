@@ -71,7 +71,7 @@ func (s *Sandbox) try(ctx context.Context, c *Capture, p purpose) (err error) {
 	}
 	c.Trial, err = s.verdict(ctx, err)
 	// What is known not to wake must not replace a save that may be good.
-	if denied := s.commands.whyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
+	if denied := s.commands.WhyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
 		err = api.Errorf(api.Uncapturable, "it does not wake: %s", api.FailureOf(denied).Message)
 	}
 	if err != nil {

@@ -248,7 +248,7 @@ func TestTheTrialRestore(t *testing.T) {
 		<-trying
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		check(t, b.Input(ctx, &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		check(t, b.commands.Input(ctx, &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, <-parked, false)
 		check(t, unix.Kill(y.env.ServerPID, unix.SIGCONT))
 		equal(t, b.attach("k").out(), "done\n")

@@ -24,7 +24,7 @@ func TestTheLimitFallsWhenARestoresCopiesAreGone(t *testing.T) {
 	b = b.move(y)
 	b.have("[(os.kill(worker, 9), os.waitpid(worker, 0)) for worker in workers]; more = os.urandom(40 << 20)")
 	b.tell("most = os.urandom(80 << 20); time.sleep(20); os._exit(0)")
-	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+	wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 }
 
 func TestTheLimitIsKeptUnderADebugger(t *testing.T) {
@@ -42,7 +42,7 @@ func TestTheLimitIsKeptUnderADebugger(t *testing.T) {
 	b = b.move(y)
 	b.have(`subprocess.Popen(["sleep", "999"], preexec_fn=lambda: ctypes.CDLL(None).ptrace(0, 0, 0, 0))`)
 	b.tell("more = os.urandom(90 << 20); time.sleep(20); os._exit(0)")
-	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+	wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 }
 
 func TestZombiesEarnNoMemory(t *testing.T) {
@@ -51,5 +51,5 @@ func TestZombiesEarnNoMemory(t *testing.T) {
 	b.have(`zombies = [os.posix_spawn("/bin/true", ["true"], {}) for _ in range(600)]; heap = os.urandom(90 << 20)`)
 	b = b.move(y)
 	b.tell("more = os.urandom(60 << 20); time.sleep(20); os._exit(0)")
-	wantKind(t, b.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
+	wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "python"}, (&result{}).take), api.OutOfMemory)
 }

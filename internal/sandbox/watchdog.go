@@ -154,14 +154,14 @@ func (s *Sandbox) leaveBehind() (unstuck func()) {
 	}
 	endStall := s.stalls.Begin(cause, reason)
 	if why := s.whyStuck(); api.KindOf(why) == api.Uncapturable {
-		s.commands.setDenied(why)
+		s.commands.SetDenied(why)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.getStuck()
 	return func() {
 		endStall()
-		s.commands.setDenied(nil)
+		s.commands.SetDenied(nil)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.stuck.Err() != nil {

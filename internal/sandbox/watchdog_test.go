@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -106,16 +107,16 @@ func TestCapturesEnd(t *testing.T) {
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read", KeepStdin: true, Background: true})
 		b.must(&api.ExecRequest{Target: key("doomed"), Script: "sleep 1000", Background: true})
 		stuck(t, b)
-		b.commands.kill(b.commands.find("doomed"))
+		b.commands.Kill("doomed")
 		for _, pid := range b.current().jail.Cgroup().PIDs() {
 			if status, _ := tracee.ReadFields(pid, "status"); status.Get("Name") == "python3" {
 				check(t, unix.Kill(pid, unix.SIGKILL))
 			}
 		}
 		eventually(t, "it is free", func() bool { return b.whenStuck().Err() == nil })
-		check(t, b.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
+		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").exit.Code, 0)
-		equal(t, b.attach("doomed").exit.Code, killedCode)
+		equal(t, b.attach("doomed").exit.Code, command.KilledCode)
 	})
 	t.Run("OneThatWaitsForTheDiskIsNotBlamed", func(t *testing.T) {
 		t.Parallel()

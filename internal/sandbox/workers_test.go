@@ -125,7 +125,7 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		r := &result{}
-		_ = b.Attach(ctx, &api.AttachRequest{Command: "fill"}, func(e *api.ExecEvent) error {
+		_ = b.commands.Attach(ctx, &api.AttachRequest{Command: "fill"}, func(e *api.ExecEvent) error {
 			if _ = r.take(e); strings.HasSuffix(r.out(), want) {
 				cancel()
 			}
@@ -148,7 +148,7 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	count()
 	b = b.move(y)
 	count()
-	check(t, b.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}))
+	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "fill", Data: []byte("\n")}))
 	awaitOutput("True\n")
 }
 

@@ -291,7 +291,7 @@ func (m *member) setHold(h *hold) {
 				cause = stall.Own
 			}
 			want.endStall = m.Stalls().BeginAt(since, cause, want.String())
-			want.endPatience = m.FailWaitsAfter(longestWait, want.overdue())
+			want.endPatience = m.Commands().FailWaitsAfter(longestWait, want.overdue())
 		}
 		if was != nil {
 			was.endStall()

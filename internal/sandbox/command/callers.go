@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"context"
@@ -104,7 +104,7 @@ func (c *command) keepLast(n uint64) {
 func (c *command) dropOutput() { c.keepLast(0) }
 
 // tooFarAheadLocked reports whether o must wait for a caller. The limit leaves a pause room to save all that is unsent.
-func (t *commands) tooFarAheadLocked(c *command, o *output) bool {
+func (t *Table) tooFarAheadLocked(c *command, o *output) bool {
 	if !c.running() && !c.filtered || c.unsent(o) < window {
 		return false
 	}
@@ -115,11 +115,11 @@ func (t *commands) tooFarAheadLocked(c *command, o *output) bool {
 	for _, other := range t.list {
 		unsent += other.unsent(&other.outputs[0]) + other.unsent(&other.outputs[1])
 	}
-	return unsent >= min(mostAhead, uint64(t.sandbox.rt.cfg.StreamMemory)/2)
+	return unsent >= min(mostAhead, uint64(t.host.streamMemory)/2)
 }
 
 // awaitCallerLocked waits while o is too far ahead, and charges the command for that.
-func (t *commands) awaitCallerLocked(c *command, o *output, file *os.File) {
+func (t *Table) awaitCallerLocked(c *command, o *output, file *os.File) {
 	began, charged, endCharge := time.Now(), stall.Own, func() {}
 	defer func() { endCharge() }()
 	for o.file == file && t.tooFarAheadLocked(c, o) {
@@ -157,7 +157,7 @@ func (c *command) leaveStuckBehind(o *output) bool {
 }
 
 // attach registers r, so that nothing that it has yet to be sent is dropped.
-func (t *commands) attach(c *command, r *reader) {
+func (t *Table) attach(c *command, r *reader) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if c.readers == nil {
@@ -182,7 +182,7 @@ func (t *commands) attach(c *command, r *reader) {
 	t.notifyLocked()
 }
 
-func (t *commands) detach(c *command, r *reader) {
+func (t *Table) detach(c *command, r *reader) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(c.readers, r)
@@ -197,7 +197,7 @@ func (t *commands) detach(c *command, r *reader) {
 }
 
 // started returns r's first event.
-func (t *commands) started(c *command, r *reader) *api.ExecEvent {
+func (t *Table) started(c *command, r *reader) *api.ExecEvent {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	started := &api.Started{Command: c.Info.Command, Pid: c.Info.Pid, StdoutOffset: r.offsets[0], StderrOffset: r.offsets[1], Cut: r.cut}
@@ -208,7 +208,7 @@ func (t *commands) started(c *command, r *reader) *api.ExecEvent {
 }
 
 // follow sends a command's output from r's offsets on, and then its end.
-func (t *commands) follow(ctx context.Context, c *command, r *reader, send func(*api.ExecEvent) error) error {
+func (t *Table) follow(ctx context.Context, c *command, r *reader, send func(*api.ExecEvent) error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := 0; ; i = 1 - i {
@@ -242,7 +242,7 @@ func outputLost(c *command, at uint64) error {
 }
 
 // sendOutputLocked sends r's next event of output i, unless the spool has just dropped that.
-func (t *commands) sendOutputLocked(c *command, r *reader, i int, send func(*api.ExecEvent) error) (err error) {
+func (t *Table) sendOutputLocked(c *command, r *reader, i int, send func(*api.ExecEvent) error) (err error) {
 	o, at := &c.outputs[i], r.offsets[i]
 	data := func() []byte {
 		t.mu.Unlock()
@@ -266,7 +266,7 @@ func (t *commands) sendOutputLocked(c *command, r *reader, i int, send func(*api
 	return nil
 }
 
-func (t *commands) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent) error) error {
+func (t *Table) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent) error) error {
 	c.ToldNs = t.now()
 	t.marks = slices.DeleteFunc(t.marks, c.hasTold)
 	exit, failure := proto.CloneOf(c.Exit), c.Failure

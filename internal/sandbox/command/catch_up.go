@@ -1,9 +1,8 @@
-package sandbox
+package command
 
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -19,7 +18,7 @@ const stoodStill = "its host moved it to storage, where it stood still for too l
 // Even an idle program runs for a moment after a restore, which on a busy host may take long.
 const settlingCPU, settlingTime = 200 * time.Millisecond, 10 * time.Second
 
-// A debt is time that a sandbox's jobs are owed. commands.mu guards it.
+// A debt is time that a sandbox's jobs are owed. Table.mu guards it.
 type debt struct {
 	owed time.Duration
 	// sinceNs is when a call began to wait for it, or zero.
@@ -33,19 +32,11 @@ func (d debt) left(nowNs int64) time.Duration {
 	return max(d.owed-time.Duration(nowNs-d.sinceNs), 0)
 }
 
-// reviewDisplacement is for a sandbox that is being resumed. One who was waiting for a command has had it back as soon as could be.
-func (s *Sandbox) reviewDisplacement(away time.Duration, table *CommandTable) {
-	due := s.agenda.GetDueNs()
-	hadWork := len(s.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.commands.now()) < away
-	awaited := slices.ContainsFunc(table.GetCommands(), func(c *CommandState) bool { return c.Exit == nil && c.Awaited && !c.Background })
-	if away > stall.Tolerated && hadWork && !awaited && !s.spec.GetStillBetweenCalls() {
-		s.commands.debt.owed += away
-	}
-}
+// Owe is for a table that is not in use yet, whose jobs have stood still for that long.
+func (t *Table) Owe(lost time.Duration) { t.debt.owed += lost }
 
-// catchUp comes before a call that could see how far jobs have got.
-func (s *Sandbox) catchUp(ctx context.Context) error {
-	t := s.commands
+// CatchUp comes before a call that could see how far jobs have got.
+func (t *Table) CatchUp(ctx context.Context) error {
 	for began, used := time.Now(), time.Duration(0); ; {
 		t.mu.Lock()
 		if t.debt.owed > 0 && t.debt.sinceNs == 0 {
@@ -57,7 +48,7 @@ func (s *Sandbox) catchUp(ctx context.Context) error {
 			return nil
 		}
 		var busy, due bool
-		err := s.inside(ctx, func(r *run) error {
+		err := t.Sandbox.Inside(ctx, func(r *Run) error {
 			if left > 0 {
 				busy, due = r.work(ctx, left)
 			}
@@ -66,14 +57,14 @@ func (s *Sandbox) catchUp(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		used = cmp.Or(used, s.CPUTime())
+		used = cmp.Or(used, t.Sandbox.CPUTime())
 		works := busy || due
-		hopeless := owed >= stall.LongestCatchUp && (due || s.CPUTime()-used > settlingCPU || time.Since(began) > settlingTime)
+		hopeless := owed >= stall.LongestCatchUp && (due || t.Sandbox.CPUTime()-used > settlingCPU || time.Since(began) > settlingTime)
 		if !works || hopeless {
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			if works && t.debt.owed > 0 {
-				t.markLocked(s.marksFor(began, []uint32{0}, stoodStill))
+				t.markLocked(t.MarksFor(began, []uint32{0}, stoodStill))
 			}
 			t.debt = debt{}
 			return nil
@@ -87,12 +78,12 @@ func (s *Sandbox) catchUp(ctx context.Context) error {
 }
 
 // work reports whether a program may have something to do now, or else has a timer that falls due within that time.
-func (r *run) work(ctx context.Context, within time.Duration) (busy, due bool) {
-	idle, next, err := r.processes.Idle()
+func (r *Run) work(ctx context.Context, within time.Duration) (busy, due bool) {
+	idle, next, err := r.Processes.Idle()
 	if err != nil || !idle {
 		return true, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, stall.Tolerated)
 	defer cancel()
-	return false, next < within || len(new(process.TimerWatch).Due(ctx, r.processes, within)) > 0
+	return false, next < within || len(new(process.TimerWatch).Due(ctx, r.Processes, within)) > 0
 }

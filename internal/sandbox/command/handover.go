@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"cmp"
@@ -12,20 +12,20 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 )
 
 // This is how the command table takes part in a capture, and moves from one jail to the next.
 
-// hold stops all new use of the pipes, until release or connect.
-func (t *commands) hold() {
+// Hold stops all new use of the pipes, until Release or Connect.
+func (t *Table) Hold() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.held, t.stirred = true, t.transfers > 0
 }
 
-func (t *commands) release() {
+// Release undoes Hold.
+func (t *Table) Release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.held = false
@@ -41,15 +41,32 @@ func (t *commands) release() {
 // transferPatience is how long a capture waits for transfers. With the programs frozen, only a slow disk holds one up.
 const transferPatience = time.Minute
 
-// save returns a copy of a held table, for a snapshot. The sandbox must be frozen or parked: a program may
-// hold up a transfer until then. A park needs no copy, and gets none.
-func (t *commands) save(ctx context.Context, p purpose) (*CommandTable, error) {
-	saved, parts, err := t.describe(ctx, p)
+// Settle waits until no pipe of a held table is in use. The sandbox must be frozen or parked: a program may hold up a transfer until then.
+func (t *Table) Settle(ctx context.Context) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.awaitTransfersLocked(ctx)
+}
+
+func (t *Table) awaitTransfersLocked(ctx context.Context) error {
+	patient, cancel := context.WithTimeout(ctx, transferPatience)
+	defer cancel()
+	for t.settleLocked(); t.transfers > 0; {
+		if err := t.waitLocked(patient); err != nil {
+			return cmp.Or(ctx.Err(), api.Errorf(api.Unavailable, "a transfer of a command's input or output has not ended"))
+		}
+	}
+	return nil
+}
+
+// Save is Settle, and returns a copy of the table. leaves says that it is for a pause, and not for a snapshot.
+func (t *Table) Save(ctx context.Context, leaves bool) (*CommandTable, error) {
+	saved, parts, err := t.describe(ctx, leaves)
 	if err != nil {
 		return nil, err
 	}
 	// What has yet to be passed on comes first. What has been sent may be left out, oldest first, and refuses no capture.
-	room := uint64(t.sandbox.rt.cfg.StreamMemory)
+	room := uint64(t.host.streamMemory)
 	for i := range parts {
 		part := &parts[i]
 		size := min(room, back(part.end, max(part.worthFrom, part.unsentFrom, part.buffer.Start())))
@@ -77,22 +94,15 @@ type savedPart struct {
 }
 
 // describe returns the table without its streams' bytes, and where those are: latest first, but last what nobody has asked for.
-func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable, parts []savedPart, err error) {
+func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable, parts []savedPart, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	patient, cancel := context.WithTimeout(ctx, transferPatience)
-	defer cancel()
-	for t.settleLocked(); t.transfers > 0; {
-		if err := t.waitLocked(patient); err != nil {
-			return nil, nil, cmp.Or(ctx.Err(), api.Errorf(api.Unavailable, "a transfer of a command's input or output has not ended"))
-		}
-	}
-	if !p.files {
-		return nil, nil, nil
+	if err := t.awaitTransfersLocked(ctx); err != nil {
+		return nil, nil, err
 	}
 	t.reviewDiskLocked()
 	saved = &CommandTable{
-		Owner: t.sandbox.id, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
+		Owner: t.ID, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks), OwedNs: int64(t.debt.left(t.now())),
 	}
 	var unfollowed []savedPart
@@ -118,7 +128,7 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 			o := &c.outputs[i]
 			part := savedPart{buffer: o.kept, unsentFrom: c.needed(o), end: o.end()}
 			// Callers come back for what a pause has saved. A snapshot is for forks and rollbacks, which they do not follow.
-			if !p.leaves || c.stale(now) {
+			if !leaves || c.stale(now) {
 				sent, all := uint64(snapshotReplay), uint64(snapshotOutput)
 				if c.Exit != nil {
 					sent = min(staleRoom, back(o.Sent, o.kept.Start()))
@@ -143,8 +153,8 @@ func (t *commands) describe(ctx context.Context, p purpose) (saved *CommandTable
 	return saved, append(parts, unfollowed...), nil
 }
 
-// streams returns the daemon's ends of all pipes and terminals.
-func (t *commands) streams() map[uint64]*os.File {
+// Streams returns the daemon's ends of all pipes and terminals.
+func (t *Table) Streams() map[uint64]*os.File {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	streams := map[uint64]*os.File{}
@@ -161,8 +171,8 @@ func (t *commands) streams() map[uint64]*os.File {
 	return streams
 }
 
-// flowing reports whether bytes would move if the table were not held, or may have since it was.
-func (t *commands) flowing() bool {
+// Flowing reports whether bytes would move if the table were not held, or may have since it was.
+func (t *Table) Flowing() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.stirred || slices.ContainsFunc(t.list, func(c *command) bool {
@@ -170,8 +180,8 @@ func (t *commands) flowing() bool {
 	})
 }
 
-// connect takes over the streams of a jail in which the commands were restored, and releases the table.
-func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error) {
+// Connect takes over the streams of a jail in which the commands were restored, and releases the table.
+func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	for id, f := range streams {
 		if streams[id], err = adopt(f); err != nil {
 			for _, f := range streams {
@@ -181,7 +191,7 @@ func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error
 		}
 	}
 	t.mu.Lock()
-	t.jail, t.limiter, t.forks = j, t.sandbox.current().limiter, t.sandbox.rt.countForks(j)
+	t.run, t.forks = r, t.host.countForks(r.Jail)
 	for _, c := range t.list {
 		c.oomKills = 0
 		if c.input = streams[c.Stdin.Stream]; c.input == nil {
@@ -197,12 +207,12 @@ func (t *commands) connect(j *jail.Jail, streams map[uint64]*os.File) (err error
 	}
 	t.tidyLocked()
 	t.mu.Unlock()
-	t.release()
+	t.Release()
 	return nil
 }
 
-// disconnect closes the streams of a jail that has been killed, and holds the table.
-func (t *commands) disconnect() {
+// Disconnect closes the streams of a jail that has been killed, and holds the table.
+func (t *Table) Disconnect() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.list {
@@ -210,7 +220,7 @@ func (t *commands) disconnect() {
 			c.EarlierOomKills = t.killsDuring(c)
 		}
 	}
-	t.jail, t.held, t.deferred = nil, true, nil
+	t.run, t.held, t.deferred = nil, true, nil
 	t.disconnects++
 	for _, c := range t.list {
 		if !c.Info.Pty {
@@ -228,9 +238,9 @@ func (t *commands) disconnect() {
 	t.notifyLocked()
 }
 
-// close is disconnect for a sandbox that has ended. It gives back the table's part of the host's pools.
-func (t *commands) close() {
-	t.disconnect()
+// Close is Disconnect for a sandbox that has ended. It gives back the table's part of the host's pools.
+func (t *Table) Close() {
+	t.Disconnect()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.list {
@@ -238,7 +248,7 @@ func (t *commands) close() {
 		c.dropOutput()
 		t.closeInputLocked(c)
 	}
-	t.sandbox.rt.results.Add(int64(-t.results))
+	t.host.results.Add(int64(-t.results))
 	t.list, t.results = nil, 0
 	if t.tidying != nil {
 		t.tidying.Stop()

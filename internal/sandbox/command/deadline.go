@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"cmp"
@@ -19,14 +19,8 @@ const silenceGrace = stall.LeastSilence + 4*stall.Interval
 
 const keptWaiting = "its host kept it waiting for its data for longer than its timeout"
 
-// Stalls is where to report that the sandbox is held up.
-func (s *Sandbox) Stalls() *stall.Meter { return s.stalls }
-
-// Stalls is where to report that all sandboxes are held up.
-func (rt *Runtime) Stalls() *stall.Tracker { return rt.stalls }
-
-// openAccounts starts to charge the running commands of a table that has been restored.
-func (t *commands) openAccounts() {
+// OpenAccounts starts to charge the running commands of a table that has been restored.
+func (t *Table) OpenAccounts() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.list {
@@ -34,29 +28,29 @@ func (t *commands) openAccounts() {
 	}
 }
 
-func (t *commands) openAccountLocked(c *command) {
+func (t *Table) openAccountLocked(c *command) {
 	if c.Exit == nil && c.account == nil {
-		c.account = t.sandbox.stalls.Open(lostOf(c.Stalled))
+		c.account = t.Stalls.Open(lostOf(c.Stalled))
 	}
 }
 
 // usedLocked returns how much of its time a command that has not ended has had.
-func (t *commands) usedLocked(c *command) time.Duration {
+func (t *Table) usedLocked(c *command) time.Duration {
 	return time.Duration(t.now()-c.StartedNs+c.PausedNs) - c.account.Lost().Excused()
 }
 
 // watchDeadlineLocked has a running command killed once it has had all of its time.
-func (t *commands) watchDeadlineLocked(c *command) {
+func (t *Table) watchDeadlineLocked(c *command) {
 	timeout := time.Duration(c.DeadlineNs - c.StartedNs)
 	overdrawn := c.account.Lost().Overdrawn(timeout)
 	left := timeout - t.usedLocked(c) - overdrawn
-	if left <= 0 && left > -silenceGrace && t.sandbox.awaitsHost() {
+	if left <= 0 && left > -silenceGrace && t.Sandbox.AwaitsHost() {
 		left += silenceGrace
 	}
 	if left <= 0 {
 		if overdrawn > stall.Tolerated {
 			c.account.Interrupt(keptWaiting)
-		} else if c.account.Behind() != "" && t.sandbox.late.droppedNs.Load() > c.StartedNs {
+		} else if c.account.Behind() != "" && t.late.droppedNs.Load() > c.StartedNs {
 			c.account.Interrupt(copiesDropped)
 		}
 		c.account.Settle()
@@ -64,7 +58,7 @@ func (t *commands) watchDeadlineLocked(c *command) {
 		return
 	}
 	c.timer = time.AfterFunc(max(left, deadlineRecheck), func() {
-		defer panics.Recover(t.sandbox.loseTo)
+		defer panics.Recover(t.Sandbox.LoseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if c.account != nil && c.running() {
@@ -126,11 +120,11 @@ func causeFields(s *api.Stalled) map[stall.Cause]*int64 {
 	}
 }
 
-// chargePause adds the time since a pause captured the table to what its running commands have lost.
-func chargePause(table *CommandTable) {
+// ChargePause adds the time since a pause captured the table to what its running commands have lost.
+func (saved *CommandTable) ChargePause() {
 	// Two hosts' clocks are compared, so this is for the report only. No deadline depends on it.
-	paused := max(0, time.Since(time.Unix(0, table.GetSavedAtUnixNs()))).Truncate(time.Microsecond)
-	for _, c := range table.GetCommands() {
+	paused := max(0, time.Since(time.Unix(0, saved.GetSavedAtUnixNs()))).Truncate(time.Microsecond)
+	for _, c := range saved.GetCommands() {
 		if c.Exit == nil && c.Stalled != nil {
 			c.Stalled.PauseUs += paused.Microseconds()
 			c.PausedNs += int64(paused)
@@ -138,9 +132,10 @@ func chargePause(table *CommandTable) {
 	}
 }
 
-// interruptSaved is stall.Meter.Interrupt for a table that has been saved.
-func interruptSaved(table *CommandTable, reason string) {
-	for _, c := range table.GetCommands() {
+// Interrupt is stall.Meter.Interrupt and Mark for a table that has been saved.
+func (saved *CommandTable) Interrupt(reason string, marks []*Mark) {
+	saved.Marks = withMarks(saved.Marks, marks)
+	for _, c := range saved.GetCommands() {
 		if c.Exit == nil {
 			interrupt(c.Stalled, reason)
 		}
@@ -151,16 +146,32 @@ func interrupt(stalled *api.Stalled, reason string) {
 	stalled.Interrupted, stalled.Reason = true, cmp.Or(stalled.Reason, reason)
 }
 
-// interruptForWallClock is for a sandbox that is being resumed. The wall clock has run on, so a command that was waiting
+// InterruptForWallClock is for a sandbox that is being resumed. The wall clock has run on, so a command that was waiting
 // for a time on it has found its wait cut short.
-func interruptForWallClock(table *CommandTable, agenda *Agenda, resumed time.Time) {
+func (saved *CommandTable) InterruptForWallClock(deadlines map[uint32]int64, resumed time.Time) {
 	now := resumed.UnixNano()
-	if now-table.GetSavedAtUnixNs() <= int64(stall.Tolerated) {
+	if now-saved.GetSavedAtUnixNs() <= int64(stall.Tolerated) {
 		return
 	}
-	for _, c := range table.GetCommands() {
-		if deadline, ok := agenda.GetWallDeadlines()[c.Info.Pid]; ok && deadline <= now && c.Exit == nil && c.Stalled != nil {
+	for _, c := range saved.GetCommands() {
+		if deadline, ok := deadlines[c.Info.Pid]; ok && deadline <= now && c.Exit == nil && c.Stalled != nil {
 			interrupt(c.Stalled, "a time on the wall clock that it was waiting for passed while its sandbox was paused")
 		}
+	}
+}
+
+// Rewind is for a restore that puts the sandbox's clocks back. Its running commands have been excused that time
+// already, so it becomes part of their pause.
+func (t *Table) Rewind(by time.Duration, putBack func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	putBack()
+	for _, c := range t.list {
+		if c.Exit == nil {
+			c.PausedNs += int64(by)
+		}
+	}
+	for _, m := range t.marks { // one that was made meanwhile must not lie ahead
+		m.SinceNs = min(m.SinceNs, t.now())
 	}
 }

@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"cmp"
@@ -12,8 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/panics"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
-	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -30,10 +28,14 @@ const (
 	maxOpenCommands = 256
 )
 
-// commands is a sandbox's table of commands and idempotency keys. It is the
+// A Table has a sandbox's commands and idempotency keys. It is the
 // daemon's end of their pipes, and outlasts any one jail.
-type commands struct {
-	sandbox *Sandbox
+type Table struct {
+	Config
+	host *Host
+	late lateWork
+	// waitingBodies is its part of the Host's.
+	waitingBodies atomic.Int64
 	// turns and loosening are for inTurn.
 	turns     chan struct{}
 	loosening atomic.Bool
@@ -48,9 +50,8 @@ type commands struct {
 	claimed    map[uint64]bool // keys of calls in progress
 	lastStream uint64
 	log        commandLog
-	marks      []*Mark    // none of them ever changes
-	jail       *jail.Jail // nil when parked
-	limiter    *memlimit.Limiter
+	marks      []*Mark // none of them ever changes
+	run        *Run    // nil when parked
 	forks      forkCounts
 	debt       debt
 	// told has when each file call was last told of marks, and is not saved.
@@ -66,7 +67,7 @@ type commands struct {
 	// stirred says that there were some when the table was last held.
 	transfers int
 	stirred   bool
-	// results is the table's part of Runtime.results.
+	// results is the table's part of Host.results.
 	results int
 	tidying *time.Timer
 	// denied is why the last wake failed, if no other will be tried unasked, or why the sandbox is stuck.
@@ -107,8 +108,8 @@ type command struct {
 }
 
 // newCommand moves state's input and output to the spool, and so may wait for the disk.
-func (t *commands) newCommand(state *CommandState) *command {
-	pool := t.sandbox.rt.spool
+func (t *Table) newCommand(state *CommandState) *command {
+	pool := t.host.spool
 	c := &command{CommandState: state, pending: pool.NewBuffer(0)}
 	c.pending.Fill(c.Stdin.Pending)
 	c.Stdin.Pending = nil
@@ -134,8 +135,9 @@ func (c *command) running() bool { return c.Exit == nil && c.Ending == nil }
 // open reports whether the command runs, or something that it left behind holds its output.
 func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || c.Stderr.Stream != 0 }
 
-func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
-	t := &commands{sandbox: s, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
+// NewTable returns one that is held until Connect. It takes saved, which may be nil. A child forgets the keys.
+func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
+	t := &Table{Config: cfg, host: h, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
@@ -164,9 +166,9 @@ func newCommands(s *Sandbox, saved *CommandTable, child bool) *commands {
 	return t
 }
 
-func (t *commands) now() int64 { return int64(t.sandbox.clocks().Monotonic) }
+func (t *Table) now() int64 { return t.Sandbox.Now() }
 
-func (t *commands) notifyLocked() {
+func (t *Table) notifyLocked() {
 	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
@@ -174,7 +176,7 @@ func (t *commands) notifyLocked() {
 }
 
 // waitLocked gives up mu until the table changes or ctx ends.
-func (t *commands) waitLocked(ctx context.Context) error {
+func (t *Table) waitLocked(ctx context.Context) error {
 	if t.changed == nil {
 		t.changed = make(chan struct{})
 	}
@@ -189,30 +191,36 @@ func (t *commands) waitLocked(ctx context.Context) error {
 	}
 }
 
-// setDenied ends the calls that wait for a command, since nothing else would.
-func (t *commands) setDenied(err error) {
+// SetDenied ends the calls that wait for a command, since nothing else would.
+func (t *Table) SetDenied(err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.denied = err
 	t.notifyLocked()
 }
 
-func (t *commands) whyDenied() error {
+// WhyDenied returns what SetDenied was last given.
+func (t *Table) WhyDenied() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.denied
 }
 
 // awaitProgramLocked is waitLocked for a change that only the sandbox's programs can make.
-func (t *commands) awaitProgramLocked(ctx context.Context) error {
-	if err := cmp.Or(t.sandbox.LostMemory(), t.denied, t.overdue); err != nil {
+func (t *Table) awaitProgramLocked(ctx context.Context) error {
+	if err := cmp.Or(t.Sandbox.LostMemory(), t.denied, t.overdue); err != nil {
 		return err
 	}
 	return t.waitLocked(ctx)
 }
 
+// Once is Sandbox.Inside for a change: f is skipped if it has succeeded under this key before.
+func (t *Table) Once(ctx context.Context, key string, f func(*Run) error) error {
+	return t.Sandbox.Inside(ctx, func(r *Run) error { return t.once(ctx, key, func() error { return f(r) }) })
+}
+
 // once runs f, unless it has succeeded under this key before. An empty key is always new.
-func (t *commands) once(ctx context.Context, key string, f func() error) (err error) {
+func (t *Table) once(ctx context.Context, key string, f func() error) (err error) {
 	if key == "" {
 		return f()
 	}
@@ -246,13 +254,13 @@ func hashKey(key string) uint64 {
 }
 
 // knows reports whether a call has succeeded under this key.
-func (t *commands) knows(key string) bool {
+func (t *Table) knows(key string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Contains(t.keys, hashKey(key))
 }
 
-func (t *commands) ageKeysLocked() {
+func (t *Table) ageKeysLocked() {
 	if now := t.now(); now-t.agedAt > int64(keyLife) {
 		t.keys = slices.Clone(t.keys[min(t.oldKeys, max(0, len(t.keys)-keptKeys)):])
 		t.oldKeys, t.agedAt = len(t.keys), now
@@ -260,7 +268,7 @@ func (t *commands) ageKeysLocked() {
 }
 
 // find returns the latest command with that id, or nil.
-func (t *commands) find(id string) *command {
+func (t *Table) find(id string) *command {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range slices.Backward(t.list) {
@@ -272,7 +280,7 @@ func (t *commands) find(id string) *command {
 }
 
 // add enters a command that has just started.
-func (t *commands) add(c *command) {
+func (t *Table) add(c *command) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range c.outputs {
@@ -292,7 +300,7 @@ func (t *commands) add(c *command) {
 }
 
 // serveLocked starts moving a command's bytes, and watching its deadline.
-func (t *commands) serveLocked(c *command) {
+func (t *Table) serveLocked(c *command) {
 	for i := range c.outputs {
 		if o := &c.outputs[i]; o.file != nil {
 			go t.pump(c, o, o.file)
@@ -312,14 +320,14 @@ func (t *commands) serveLocked(c *command) {
 	}
 }
 
-// hearExits returns the next jail's OnExit. That can still be under way when its jail has been
+// HearExits returns the next jail's OnExit. That can still be under way when its jail has been
 // disconnected, with the death of a process that we have captured and that will live on.
-func (t *commands) hearExits() func(pid int, status unix.WaitStatus) {
+func (t *Table) HearExits() func(pid int, status unix.WaitStatus) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	before := t.disconnects
 	return func(pid int, status unix.WaitStatus) {
-		defer panics.Recover(t.sandbox.loseTo)
+		defer panics.Recover(t.Sandbox.LoseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.disconnects != before {
@@ -333,11 +341,11 @@ func (t *commands) hearExits() func(pid int, status unix.WaitStatus) {
 }
 
 // settleLocked begins the ending of the commands whose first process has exited.
-func (t *commands) settleLocked() {
+func (t *Table) settleLocked() {
 	for _, e := range t.deferred {
 		i := slices.IndexFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == e.pid })
 		// A death that the sandbox's own end brought about is no result.
-		if i >= 0 && t.sandbox.life.Err() == nil && t.sandbox.LostMemory() == nil {
+		if i >= 0 && t.Life.Err() == nil && t.Sandbox.LostMemory() == nil {
 			t.beginEndingLocked(t.list[i], e.status)
 		}
 	}
@@ -348,14 +356,34 @@ func (t *commands) settleLocked() {
 const killedCode = 128 + int32(unix.SIGKILL)
 
 // kills counts the processes of the present jail that were killed for memory. The caller holds mu.
-func (t *commands) kills() uint64 {
-	if t.jail == nil {
+func (t *Table) kills() uint64 {
+	if t.run == nil {
 		return 0
 	}
-	return t.limiter.Kills()
+	return t.run.Limiter.Kills()
 }
 
 // killsDuring counts those since c began, in any jail. The caller holds mu.
-func (t *commands) killsDuring(c *command) uint32 {
+func (t *Table) killsDuring(c *command) uint32 {
 	return c.EarlierOomKills + uint32(max(t.kills(), c.oomKills)-c.oomKills)
+}
+
+// FailWaitsAfter is for a hold with no end in sight. From that long on, until undo is called, a call that has to wait for
+// the sandbox's programs ends with err. They lose nothing by that.
+func (t *Table) FailWaitsAfter(patience time.Duration, err error) (undo func()) {
+	undone := false
+	timer := time.AfterFunc(patience, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if !undone {
+			t.overdue = err
+			t.notifyLocked()
+		}
+	})
+	return func() {
+		timer.Stop()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		undone, t.overdue = true, nil
+	}
 }

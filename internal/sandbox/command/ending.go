@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"context"
@@ -29,7 +29,7 @@ const (
 )
 
 // condemnLocked has a command killed, for a reason that its callers get as an error.
-func (t *commands) condemnLocked(c *command, kind api.Failure_Kind, message string) {
+func (t *Table) condemnLocked(c *command, kind api.Failure_Kind, message string) {
 	if c.Exit == nil && c.Failure == nil {
 		c.Failure = &api.Failure{Kind: kind, Message: message}
 		go t.kill(c)
@@ -37,37 +37,36 @@ func (t *commands) condemnLocked(c *command, kind api.Failure_Kind, message stri
 }
 
 // kill kills a command's session, since programs such as timeout make process groups of their own.
-func (t *commands) kill(c *command) {
-	s := t.sandbox
-	err := s.call(context.Background(), func(ctx context.Context) error {
-		return s.inside(ctx, func(r *run) error {
+func (t *Table) kill(c *command) {
+	err := t.Sandbox.Call(context.Background(), func(ctx context.Context) error {
+		return t.Sandbox.Inside(ctx, func(r *Run) error {
 			return t.killInside(ctx, r, c, true)
 		})
 	})
-	if err != nil && s.Parked() {
-		s.wakeSoon() // which goes on trying; serveLocked then calls us again
-	} else if err != nil && s.life.Err() == nil { // as while it is stuck
+	if err != nil && t.Sandbox.Parked() {
+		t.Sandbox.WakeSoon() // which goes on trying; serveLocked then calls us again
+	} else if err != nil && t.Life.Err() == nil { // as while it is stuck
 		time.AfterFunc(time.Second, func() { t.kill(c) })
 	}
 }
 
 // signal signals a command's process group, unless its first process has ended.
-func (t *commands) signal(ctx context.Context, r *run, c *command, signal unix.Signal) error {
+func (t *Table) signal(ctx context.Context, r *Run, c *command, signal unix.Signal) error {
 	t.mu.Lock()
 	running, pid := c.running(), int(c.Info.Pid)
 	t.mu.Unlock()
 	if !running {
 		return nil
 	}
-	if err := r.jail.Signal(ctx, -pid, signal); !errors.Is(err, unix.ESRCH) {
+	if err := r.Jail.Signal(ctx, -pid, signal); !errors.Is(err, unix.ESRCH) {
 		return err
 	}
 	return nil
 }
 
 // killInside kills a command's process group or its whole session. Its first process then counts as ended, reaped or not.
-func (t *commands) killInside(ctx context.Context, r *run, c *command, wholeSession bool) error {
-	defer r.jail.Excuse()() // a frozen process does not die, and a frozen init does not say so
+func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession bool) error {
+	defer r.Jail.Excuse()() // a frozen process does not die, and a frozen init does not say so
 	t.mu.Lock()
 	ended, pid := c.Exit != nil, c.Info.Pid
 	c.lastCall = c.lastCall || c.Ending != nil // nobody wants to wait for its filter
@@ -78,7 +77,7 @@ func (t *commands) killInside(ctx context.Context, r *run, c *command, wholeSess
 	}
 	if wholeSession {
 		for group := range r.session(pid).groups {
-			_ = r.jail.Signal(ctx, -group, unix.SIGKILL) // it may be gone
+			_ = r.Jail.Signal(ctx, -group, unix.SIGKILL) // it may be gone
 		}
 	}
 	patient, cancel := context.WithTimeout(ctx, reapPatience)
@@ -87,7 +86,7 @@ func (t *commands) killInside(ctx context.Context, r *run, c *command, wholeSess
 	defer t.mu.Unlock()
 	for c.running() && t.waitLocked(patient) == nil {
 	}
-	if c.running() && t.sandbox.life.Err() == nil {
+	if c.running() && t.Life.Err() == nil {
 		t.beginEndingLocked(c, unix.WaitStatus(unix.SIGKILL))
 	}
 	return nil
@@ -101,9 +100,9 @@ type session struct {
 	busy bool
 }
 
-func (r *run) session(pid uint32) session {
+func (r *Run) session(pid uint32) session {
 	found := session{groups: map[int]bool{}}
-	for _, thread := range r.jail.Cgroup().ThreadIDs() {
+	for _, thread := range r.Jail.Cgroup().ThreadIDs() {
 		status, _ := tracee.ReadFields(thread, "status") // one that has ended is in no session
 		if status.Uint("NSsid", 10) != uint64(pid) {
 			continue
@@ -112,7 +111,7 @@ func (r *run) session(pid uint32) session {
 			found.groups[group] = true
 		}
 		found.threads = append(found.threads, thread)
-		found.busy = found.busy || waitOf(thread, status) != stall.Asleep
+		found.busy = found.busy || stall.WaitOf(thread, status) != stall.Asleep
 	}
 	return found
 }
@@ -143,7 +142,7 @@ func inputEvents(thread int, except uint64) int16 {
 	return poll(uintptr(fd), unix.POLLIN)
 }
 
-func (t *commands) beginEndingLocked(c *command, status unix.WaitStatus) {
+func (t *Table) beginEndingLocked(c *command, status unix.WaitStatus) {
 	c.stopTimer()
 	c.EndedNs, c.lastHeard = t.now(), t.usedLocked(c)
 	c.Ending = &Ending{Status: uint32(status), UsedNs: int64(c.lastHeard)}
@@ -153,15 +152,15 @@ func (t *commands) beginEndingLocked(c *command, status unix.WaitStatus) {
 	t.notifyLocked()
 }
 
-// ending reports whether any command is, and so must not be left parked.
-func (t *commands) ending() bool {
+// Ending reports whether any command is, and so must not be left parked.
+func (t *Table) Ending() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.list, func(c *command) bool { return c.Ending != nil })
 }
 
 // noteLateLocked takes note of a read of n bytes during c's ending.
-func (t *commands) noteLateLocked(c *command, o *output, n int) {
+func (t *Table) noteLateLocked(c *command, o *output, n int) {
 	if o.late += uint64(n); n > 0 {
 		c.lastHeard = t.usedLocked(c)
 	}
@@ -178,7 +177,7 @@ func (o *output) checkDrained() bool {
 }
 
 // endIfOverLocked ends c if nothing more is to be waited for, not even for a while.
-func (t *commands) endIfOverLocked(c *command) bool {
+func (t *Table) endIfOverLocked(c *command) bool {
 	out, errs := &c.outputs[0], &c.outputs[1]
 	if t.held {
 		return false
@@ -198,7 +197,7 @@ func (c *command) hasHadEnough(o *output) bool {
 }
 
 // endingTimesLocked returns for how long c has been ending and quiet, and whether either is too long.
-func (t *commands) endingTimesLocked(c *command) (lasted, quiet time.Duration, overdue, silent bool) {
+func (t *Table) endingTimesLocked(c *command) (lasted, quiet time.Duration, overdue, silent bool) {
 	used := t.usedLocked(c)
 	lasted, quiet = used-time.Duration(c.Ending.UsedNs), used-c.lastHeard
 	if c.filtered {
@@ -209,17 +208,17 @@ func (t *commands) endingTimesLocked(c *command) (lasted, quiet time.Duration, o
 }
 
 // watchEndingLocked looks at an ending now and then, for as long as its jail lasts.
-func (t *commands) watchEndingLocked(c *command) {
+func (t *Table) watchEndingLocked(c *command) {
 	jail := t.disconnects
 	interval := endingCheck
 	if c.filtered {
 		interval *= 5
 	}
 	c.timer = time.AfterFunc(interval, func() {
-		defer panics.Recover(t.sandbox.loseTo)
+		defer panics.Recover(t.Sandbox.LoseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		watched := func() bool { return t.disconnects == jail && c.Ending != nil && t.sandbox.life.Err() == nil }
+		watched := func() bool { return t.disconnects == jail && c.Ending != nil && t.Life.Err() == nil }
 		if watched() && !t.held && !t.endIfOverLocked(c) {
 			t.judgeEndingLocked(c, watched)
 		}
@@ -231,7 +230,7 @@ func (t *commands) watchEndingLocked(c *command) {
 
 // judgeEndingLocked ends a command that has been quiet or ending for long, unless more is on its way.
 // It gives up mu meanwhile, and so asks watched again.
-func (t *commands) judgeEndingLocked(c *command, watched func() bool) {
+func (t *Table) judgeEndingLocked(c *command, watched func() bool) {
 	_, quiet, overdue, silent := t.endingTimesLocked(c)
 	if !overdue && !silent && !c.filtered {
 		return
@@ -268,14 +267,13 @@ func (c *command) readAfresh() {
 }
 
 // lookAtEndingLocked gives up mu while it looks at what c has left running.
-func (t *commands) lookAtEndingLocked(c *command, stuck bool) (busy, filtered bool) {
-	pid, input := c.Info.Pid, c.inputPipe
+func (t *Table) lookAtEndingLocked(c *command, stuck bool) (busy, filtered bool) {
+	r, pid, input := t.run, c.Info.Pid, c.inputPipe
 	t.mu.Unlock()
 	defer t.mu.Lock()
 	if stuck {
 		t.loosenPipes(c.flowing)
 	}
-	r := t.sandbox.current()
 	if r == nil {
 		return false, false
 	}
@@ -285,36 +283,13 @@ func (t *commands) lookAtEndingLocked(c *command, stuck bool) (busy, filtered bo
 }
 
 // loosenPipes stops the sandbox for as long as busyLocked is true. A process that waits in splice keeps its pipe locked otherwise.
-func (t *commands) loosenPipes(busyLocked func() bool) {
-	_, _ = watched(t.sandbox.life, t.sandbox, func(ctx context.Context) (any, error) {
-		t.stopWhile(ctx, busyLocked)
-		return nil, nil
-	}, nil)
-}
-
-func (t *commands) stopWhile(ctx context.Context, busyLocked func() bool) {
-	s := t.sandbox
-	ctx, cancel := context.WithTimeout(ctx, longestEnding)
-	defer cancel()
-	if s.acquire(ctx, wholeGate) != nil {
-		return
-	}
-	defer s.gate.Release(wholeGate)
-	r := s.current()
-	if r == nil {
-		return
-	}
-	defer r.jail.Excuse()()
-	frozen, err := r.processes.Freeze(ctx)
-	if err != nil {
-		return
-	}
-	defer s.stalls.Begin(stall.Pause, "its sandbox is stopped while its commands' output is read")()
-	defer frozen.Thaw()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for busyLocked() && t.waitLocked(ctx) == nil {
-	}
+func (t *Table) loosenPipes(busyLocked func() bool) {
+	t.Sandbox.WhileStopped(longestEnding, func(ctx context.Context) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		for busyLocked() && t.waitLocked(ctx) == nil {
+		}
+	})
 }
 
 // flowing reports whether c's pipes have bytes that have yet to be kept.
@@ -323,7 +298,7 @@ func (c *command) flowing() bool {
 }
 
 // endLocked gives an ending command its result. The table is not held.
-func (t *commands) endLocked(c *command) {
+func (t *Table) endLocked(c *command) {
 	status := unix.WaitStatus(c.Ending.Status)
 	c.Ending = nil
 	c.Exit = &api.Exit{Code: int32(status.ExitStatus()), Timing: &api.Timing{RunUs: (c.EndedNs - c.StartedNs) / 1000}}
@@ -342,7 +317,7 @@ func (t *commands) endLocked(c *command) {
 	c.Exit.OomKills = t.killsDuring(c)
 	// With any other code the victim was some other process, or the command got over its death.
 	if c.Failure == nil && c.Exit.OomKills > 0 && c.Exit.Code == killedCode {
-		c.Failure = t.sandbox.outOfMemory()
+		c.Failure = &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as the sandbox passed its memory limit"}
 	}
 	c.Exit.Hint = t.hintForLocked(c)
 	if c.Exit.OutputCut = c.filtered && (!c.outputs[0].spent() || !c.outputs[1].spent()); c.Exit.OutputCut {

@@ -1,7 +1,8 @@
-package sandbox
+package command
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -47,14 +48,20 @@ type lateWork struct {
 	watched   bool
 }
 
+// A Thread is known by its process's id on the host, and by its session in the sandbox.
+type Thread struct {
+	Process int
+	Session uint32
+}
+
 type lateProcess struct {
 	pidfd   int
 	session uint32
 }
 
-// noteLate is for threads that a slow part has just cost time.
-func (s *Sandbox) noteLate(threads []seenThread) {
-	l, reason := &s.late, s.stalls.Behind()
+// NoteLate is for threads that a slow part has just cost time.
+func (t *Table) NoteLate(threads []Thread) {
+	l, reason := &t.late, t.Stalls.Behind()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.watched && time.Since(l.last) > stall.CatchUp*stall.Tolerated {
@@ -62,30 +69,30 @@ func (s *Sandbox) noteLate(threads []seenThread) {
 	}
 	l.last = time.Now()
 	if reason != "" && !l.watched {
-		slog.Debug("a sandbox is behind", "sandbox", s.id, "why", reason)
+		slog.Debug("a sandbox is behind", "sandbox", t.ID, "why", reason)
 		l.watched, l.processes = true, map[int]lateProcess{}
-		go s.watchTimers()
+		go t.watchTimers()
 	}
-	for _, t := range threads {
-		l.sessions[t.session] = true
-		if _, known := l.processes[t.process]; l.watched && !known && len(l.processes) < mostLateProcesses {
-			if pidfd, err := unix.PidfdOpen(t.process, 0); err == nil {
-				l.processes[t.process] = lateProcess{pidfd, t.session}
+	for _, thread := range threads {
+		l.sessions[thread.Session] = true
+		if _, known := l.processes[thread.Process]; l.watched && !known && len(l.processes) < mostLateProcesses {
+			if pidfd, err := unix.PidfdOpen(thread.Process, 0); err == nil {
+				l.processes[thread.Process] = lateProcess{pidfd, thread.Session}
 			}
 		}
 	}
 }
 
-// noteCopiesDropped is for workers whose copies of paged memory do not fit the host. They must read those again, which is
+// NoteCopiesDropped is for workers whose copies of paged memory do not fit the host. They must read those again, which is
 // too much like work for the meter to see all of it. So this sets the sandbox back, and our deadline counts as a timer too.
-func (s *Sandbox) noteCopiesDropped(r *run, began time.Time) {
-	s.stalls.SetBack(time.Since(began), copiesDropped)
-	s.late.droppedNs.Store(s.commands.now())
-	var threads []seenThread
-	for _, session := range r.threads() {
-		threads = append(threads, seenThread{session: session})
+func (t *Table) NoteCopiesDropped(sessions iter.Seq[uint32], began time.Time) {
+	t.Stalls.SetBack(time.Since(began), copiesDropped)
+	t.late.droppedNs.Store(t.now())
+	var threads []Thread
+	for session := range sessions {
+		threads = append(threads, Thread{Session: session})
 	}
-	s.noteLate(threads)
+	t.NoteLate(threads)
 }
 
 // takeAlarmed returns the sessions of the late processes that an alarm has killed. Before Linux 6.15 it finds none.
@@ -108,19 +115,21 @@ func (l *lateWork) takeAlarmed() (sessions []uint32) {
 
 // watchTimers lasts for as long as the sandbox is behind. It interrupts each command that is, if it has a timer about to fall due,
 // and marks each job that has one, if it has been late.
-func (s *Sandbox) watchTimers() {
-	defer panics.Recover(s.loseTo)
-	l, watch := &s.late, process.TimerWatch{}
+func (t *Table) watchTimers() {
+	defer panics.Recover(t.Sandbox.LoseTo)
+	l, watch := &t.late, process.TimerWatch{}
 	for interval := timerInterval; ; time.Sleep(interval) {
-		due := s.dueSessions(&watch, horizonLooks*interval)
-		s.commands.mu.Lock()
-		s.commands.reviewTimersLocked(due)
-		s.commands.mu.Unlock()
+		ctx, cancel := context.WithTimeout(t.Life, timerInterval)
+		due := t.Sandbox.DueSessions(ctx, &watch, horizonLooks*interval)
+		cancel()
+		t.mu.Lock()
+		t.reviewTimersLocked(due)
+		t.mu.Unlock()
 		l.mu.Lock()
 		if interval = timerInterval; time.Since(l.last) > stall.Tolerated {
 			interval = calmInterval
 		}
-		if l.watched = s.stalls.Behind() != "" && s.life.Err() == nil; !l.watched {
+		if l.watched = t.Stalls.Behind() != "" && t.Life.Err() == nil; !l.watched {
 			for _, p := range l.processes {
 				closeAll(p.pidfd)
 			}
@@ -132,28 +141,13 @@ func (s *Sandbox) watchTimers() {
 	}
 }
 
-func (s *Sandbox) dueSessions(watch *process.TimerWatch, within time.Duration) []uint32 {
-	if !s.gate.TryAcquire(1) { // it is being captured or restored
-		return nil
-	}
-	defer s.gate.Release(1)
-	r := s.current()
-	if r == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(s.life, timerInterval)
-	defer cancel()
-	return watch.Due(ctx, r.processes, within)
-}
-
 // reviewTimersLocked is for sessions that have a timer falling due. It adds those in which an alarm has killed.
-func (t *commands) reviewTimersLocked(due []uint32) {
-	s := t.sandbox
-	reason := s.stalls.Behind()
+func (t *Table) reviewTimersLocked(due []uint32) {
+	reason := t.Stalls.Behind()
 	if reason == "" {
 		return
 	}
-	due = append(due, s.late.takeAlarmed()...)
+	due = append(due, t.late.takeAlarmed()...)
 	for _, c := range t.list {
 		if c.account != nil && slices.Contains(due, c.Info.Pid) {
 			if reason := c.account.Behind(); reason != "" {
@@ -162,17 +156,17 @@ func (t *commands) reviewTimersLocked(due []uint32) {
 			due = slices.DeleteFunc(due, func(session uint32) bool { return session == c.Info.Pid && c.account.Lost().Interruption == "" })
 		}
 	}
-	s.late.mu.Lock()
-	defer s.late.mu.Unlock()
-	due = slices.DeleteFunc(due, func(session uint32) bool { return !s.late.sessions[session] })
+	t.late.mu.Lock()
+	defer t.late.mu.Unlock()
+	due = slices.DeleteFunc(due, func(session uint32) bool { return !t.late.sessions[session] })
 	for _, session := range due {
-		delete(s.late.sessions, session) // once is enough
+		delete(t.late.sessions, session) // once is enough
 	}
-	t.markLocked(s.marksFor(s.late.began, due, reason+timerFellDue))
+	t.markLocked(t.MarksFor(t.late.began, due, reason+timerFellDue))
 }
 
 // reviewAlarmsLocked is for a command that has its exit code.
-func (t *commands) reviewAlarmsLocked(c *command) {
+func (t *Table) reviewAlarmsLocked(c *command) {
 	var due []uint32
 	if c.Exit.Code == alarmCode {
 		due = append(due, c.Info.Pid)

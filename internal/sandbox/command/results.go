@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"cmp"
@@ -35,8 +35,8 @@ func (c *command) keptBytes() (size uint64) {
 }
 
 // tidyLocked forgets old results, and looks again when fresh ones will have gone stale.
-func (t *commands) tidyLocked() {
-	rt, now := t.sandbox.rt, t.now()
+func (t *Table) tidyLocked() {
+	host, now := t.host, t.now()
 	ended := make([]*command, 0, len(t.list))
 	for _, c := range slices.Backward(t.list) {
 		if c.Exit != nil && len(c.readers) == 0 {
@@ -44,7 +44,7 @@ func (t *commands) tidyLocked() {
 		}
 	}
 	slices.SortFunc(ended, func(a, b *command) int { return cmp.Compare(max(b.EndedNs, b.ToldNs), max(a.EndedNs, a.ToldNs)) })
-	crowded := rt.results.Load()*resultBytes > rt.cfg.StreamMemory
+	crowded := host.results.Load()*resultBytes > host.streamMemory
 	var told, untold, forgotten int
 	var stale, unclaimedBytes, fresh uint64
 	for i, c := range ended {
@@ -75,11 +75,11 @@ func (t *commands) tidyLocked() {
 	if forgotten > 0 {
 		t.list = slices.DeleteFunc(t.list, func(c *command) bool { return c.forgotten })
 	}
-	rt.results.Add(int64(len(ended) - forgotten - t.results))
+	host.results.Add(int64(len(ended) - forgotten - t.results))
 	t.results = len(ended) - forgotten
 	if fresh > keptStaleOutput/2 && t.tidying == nil {
 		t.tidying = time.AfterFunc(freshFor, func() {
-			defer panics.Recover(t.sandbox.loseTo)
+			defer panics.Recover(t.Sandbox.LoseTo)
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			t.tidying = nil

@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"context"
@@ -64,7 +64,7 @@ func (o *OutputState) keepTail(more []byte) {
 }
 
 // transferLocked gives up mu while it runs f, which uses a pipe.
-func (t *commands) transferLocked(f func()) {
+func (t *Table) transferLocked(f func()) {
 	t.transfers++
 	t.mu.Unlock()
 	defer func() {
@@ -76,7 +76,7 @@ func (t *commands) transferLocked(f func()) {
 }
 
 // inTurn runs f, which makes a call on a pipe. The caller does not hold mu.
-func (t *commands) inTurn(f func()) {
+func (t *Table) inTurn(f func()) {
 	for !t.awaitTurn() {
 		if !t.loosening.Swap(true) {
 			go func() {
@@ -89,7 +89,7 @@ func (t *commands) inTurn(f func()) {
 	f()
 }
 
-func (t *commands) awaitTurn() bool {
+func (t *Table) awaitTurn() bool {
 	select {
 	case t.turns <- struct{}{}:
 		return true
@@ -104,7 +104,7 @@ func (t *commands) awaitTurn() bool {
 }
 
 // closeLocked has f run soon, which closes pipes.
-func (t *commands) closeLocked(f func()) {
+func (t *Table) closeLocked(f func()) {
 	t.transfers++
 	go func() {
 		t.inTurn(f)
@@ -115,7 +115,7 @@ func (t *commands) closeLocked(f func()) {
 	}()
 }
 
-func (t *commands) closeFileLocked(f *os.File) {
+func (t *Table) closeFileLocked(f *os.File) {
 	if f != nil {
 		t.closeLocked(func() { closeFile(f) })
 	}
@@ -123,8 +123,8 @@ func (t *commands) closeFileLocked(f *os.File) {
 
 // pump reads one output for as long as file is its pipe. After the command has
 // ended it reads on and discards, so that what was left running never blocks.
-func (t *commands) pump(c *command, o *output, file *os.File) {
-	defer panics.Recover(t.sandbox.loseTo)
+func (t *Table) pump(c *command, o *output, file *os.File) {
+	defer panics.Recover(t.Sandbox.LoseTo)
 	raw, _ := file.SyscallConn() // fails only for a nil file
 	for raw.Read(func(fd uintptr) bool { return poll(fd, unix.POLLIN) != 0 }) == nil {
 		more, flooding := t.read(c, o, file)
@@ -138,7 +138,7 @@ func (t *commands) pump(c *command, o *output, file *os.File) {
 }
 
 // read takes up to a piece of what o's pipe holds, once it may.
-func (t *commands) read(c *command, o *output, file *os.File) (more, flooding bool) {
+func (t *Table) read(c *command, o *output, file *os.File) (more, flooding bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for t.awaitCallerLocked(c, o, file); o.file == file && (t.held || c.hasHadEnough(o)); {
@@ -153,7 +153,7 @@ func (t *commands) read(c *command, o *output, file *os.File) (more, flooding bo
 	account := c.account
 	o.reading = true
 	t.transferLocked(func() {
-		if pool := t.sandbox.rt.spool; account != nil && !pool.TryMakeRoom() {
+		if pool := t.host.spool; account != nil && !pool.TryMakeRoom() {
 			end := account.Begin(stall.Queue, "its output waits for its host's disk")
 			pool.MakeRoom()
 			end()
@@ -176,10 +176,10 @@ func (t *commands) read(c *command, o *output, file *os.File) (more, flooding bo
 		t.noteLateLocked(c, o, max(n, 0))
 	}
 	outruns := len(c.readers) > 0 && c.unsent(o) > window
-	return !o.atEOF, n > 0 && (c.Exit != nil || outruns || o.end() > floodAfter && t.sandbox.rt.slowFloods.Load())
+	return !o.atEOF, n > 0 && (c.Exit != nil || outruns || o.end() > floodAfter && t.host.slowFloods.Load())
 }
 
-func (t *commands) keepLocked(c *command, o *output, data []byte) {
+func (t *Table) keepLocked(c *command, o *output, data []byte) {
 	if room := c.MaxOutput - min(c.MaxOutput, c.Stdout.end()+c.Stderr.end()); uint64(len(data)) > room {
 		t.condemnLocked(c, api.LimitExceeded, fmt.Sprintf("the command was killed for writing more than %d bytes of output", c.MaxOutput))
 		data = data[:room]
@@ -191,14 +191,14 @@ func (t *commands) keepLocked(c *command, o *output, data []byte) {
 
 // closeIfSpentLocked closes an output that nothing writes to. A terminal stays open
 // while its command runs, as closing it would hang the command up.
-func (t *commands) closeIfSpentLocked(c *command, o *output) {
+func (t *Table) closeIfSpentLocked(c *command, o *output) {
 	if o.atEOF && (!c.Info.Pty || c.Exit != nil) {
 		t.closeFileLocked(o.file)
 		o.file, o.Stream = nil, 0
 	}
 }
 
-func (t *commands) closeInputLocked(c *command) {
+func (t *Table) closeInputLocked(c *command) {
 	if info, err := c.input.Stat(); err == nil {
 		c.inputPipe = info.Sys().(*syscall.Stat_t).Ino
 	}
@@ -214,15 +214,15 @@ func (t *commands) closeInputLocked(c *command) {
 func (c *command) unfed() uint64 { return c.pending.End() - c.fed }
 
 // feedLocked sees to it that a command's pending input is written.
-func (t *commands) feedLocked(c *command) {
+func (t *Table) feedLocked(c *command) {
 	if c.input != nil && !c.feeding && (c.unfed() > 0 || c.Stdin.Closing) {
 		c.feeding = true
 		go t.feed(c, c.input)
 	}
 }
 
-func (t *commands) feed(c *command, file *os.File) {
-	defer panics.Recover(t.sandbox.loseTo)
+func (t *Table) feed(c *command, file *os.File) {
+	defer panics.Recover(t.Sandbox.LoseTo)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	defer t.notifyLocked()
@@ -248,7 +248,7 @@ func (t *commands) feed(c *command, file *os.File) {
 const inputLost = "the command was killed, as its host had no room to keep its input"
 
 // writeLocked writes some of a command's pending input, or else waits until its pipe has room.
-func (t *commands) writeLocked(c *command, file *os.File) {
+func (t *Table) writeLocked(c *command, file *os.File) {
 	var n int
 	var err error
 	fed := c.fed
@@ -335,3 +335,9 @@ func adopt(f *os.File) (*os.File, error) {
 
 // closeFile closes f, which may be nil or closed already.
 func closeFile(f *os.File) { _ = f.Close() }
+
+func closeAll(fds ...int) {
+	for _, fd := range fds {
+		_ = unix.Close(fd) // nothing is buffered in these
+	}
+}

@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"bytes"
@@ -9,9 +9,9 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
-func endedCommand(s *Sandbox, script string, code int32, output []byte) *CommandState {
+func endedCommand(table *Table, script string, code int32, output []byte) *CommandState {
 	return &CommandState{
-		Entry:  s.beginLogEntry(&api.ExecRequest{Script: script}),
+		Entry:  table.beginLogEntry(&api.ExecRequest{Script: script}),
 		Exit:   &api.Exit{Code: code, Timing: &api.Timing{RunUs: 1234}, Stalled: &api.Stalled{}},
 		Stdout: &OutputState{Data: output}, Stderr: &OutputState{},
 	}
@@ -19,12 +19,12 @@ func endedCommand(s *Sandbox, script string, code int32, output []byte) *Command
 
 func TestLogIsBoundedAndLeavesCapturesAlone(t *testing.T) {
 	const commands = 1000
-	s, log := &Sandbox{id: "box"}, commandLog{}
+	table, log := &Table{Config: Config{ID: "box"}}, commandLog{}
 	var captured, copied []byte
 	for i := range commands {
 		// The cut falls inside a character.
 		script := strconv.Itoa(i) + " " + strings.Repeat("€", i)
-		log.add(endedCommand(s, script, int32(i%2), make([]byte, 3*i)).logEntry())
+		log.add(endedCommand(table, script, int32(i%2), make([]byte, 3*i)).logEntry())
 		if cap(log.encoded) > 2*maxLogBytes || !bytes.Equal(captured, copied) {
 			t.Fatalf("after %d commands the log takes %d bytes, or a capture of it has changed", i, cap(log.encoded))
 		}
@@ -43,15 +43,19 @@ func TestLogIsBoundedAndLeavesCapturesAlone(t *testing.T) {
 	}
 }
 
+type closed struct{ Sandbox }
+
+func (closed) Network() *api.Network { return nil }
+
 // BenchmarkLog is all that the log adds to a command.
 func BenchmarkLog(b *testing.B) {
-	s, log, output := &Sandbox{id: strings.Repeat("x", 20)}, commandLog{}, bytes.Repeat([]byte("some output\n"), 1000)
+	table, log, output := &Table{Config: Config{ID: strings.Repeat("x", 20), Sandbox: closed{}}}, commandLog{}, bytes.Repeat([]byte("some output\n"), 1000)
 	for _, code := range []int32{0, 1} {
 		b.Run("exit "+strconv.Itoa(int(code)), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				c := endedCommand(s, "cd /task && python3 -m pytest -q tests/test_one.py", code, output)
-				c.Exit.Hint = s.hintFor(c)
+				c := endedCommand(table, "cd /task && python3 -m pytest -q tests/test_one.py", code, output)
+				c.Exit.Hint = table.hintFor(c)
 				log.add(c.logEntry())
 			}
 		})

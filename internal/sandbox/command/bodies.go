@@ -1,4 +1,4 @@
-package sandbox
+package command
 
 import (
 	"context"
@@ -22,14 +22,14 @@ const (
 
 // AwaitWith runs wait for a call that carries *body, and then waits until the sandbox could take a large one.
 // If it has had to drop the body it returns api.Moved, at which a gateway sends the call again.
-func (s *Sandbox) AwaitWith(ctx context.Context, body *[]byte, wait func() error) error {
+func (t *Table) AwaitWith(ctx context.Context, body *[]byte, wait func() error) error {
 	size := int64(len(*body))
 	if size <= smallBody {
 		return wait()
 	}
 	count := func(bytes int64) (fits bool) {
-		all, own := s.rt.waitingBodies.Add(bytes), s.waitingBodies.Add(bytes)
-		return all <= s.rt.cfg.StreamMemory && own <= s.rt.cfg.StreamMemory/bodyShare
+		all, own := t.host.waitingBodies.Add(bytes), t.waitingBodies.Add(bytes)
+		return all <= t.host.streamMemory && own <= t.host.streamMemory/bodyShare
 	}
 	var settled sync.Once
 	if count(size) {
@@ -40,7 +40,7 @@ func (s *Sandbox) AwaitWith(ctx context.Context, body *[]byte, wait func() error
 	}
 	err := wait()
 	if err == nil {
-		err = s.Wake(ctx)
+		err = t.Sandbox.Wake(ctx)
 	}
 	if settled.Do(func() {}); err == nil && *body == nil {
 		return api.Errorf(api.Moved, "the call must be sent again, as its host could not keep it while it waited")

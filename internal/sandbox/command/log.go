@@ -1,8 +1,7 @@
-package sandbox
+package command
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // The command log is for a person who asks why a rollout went as it did. It is part of the
@@ -60,7 +58,7 @@ func (l *commandLog) decode() (*api.CommandLog, error) {
 }
 
 // beginLogEntry returns nil for a command that is not to be logged.
-func (s *Sandbox) beginLogEntry(req *api.ExecRequest) *api.LogEntry {
+func (t *Table) beginLogEntry(req *api.ExecRequest) *api.LogEntry {
 	if req.Unlogged {
 		return nil
 	}
@@ -74,7 +72,7 @@ func (s *Sandbox) beginLogEntry(req *api.ExecRequest) *api.LogEntry {
 		}
 		text = strings.TrimPrefix(text+" "+shorten(arg), " ")
 	}
-	return &api.LogEntry{Command: shorten(text), Sandbox: s.id, Started: timestamppb.Now()}
+	return &api.LogEntry{Command: shorten(text), Sandbox: t.ID, Started: timestamppb.Now()}
 }
 
 // shorten returns valid UTF-8 that does not keep a long text in memory.
@@ -86,7 +84,7 @@ func shorten(text string) string {
 }
 
 // logFailedStart records a command that could not start for a reason of its own. After any other error it is tried again.
-func (t *commands) logFailedStart(entry *api.LogEntry, err error) {
+func (t *Table) logFailedStart(entry *api.LogEntry, err error) {
 	if kind := api.KindOf(err); entry == nil || kind != api.Invalid && kind != api.LimitExceeded && kind != api.NotFound {
 		return
 	}
@@ -113,8 +111,7 @@ func (c *CommandState) logEntry() *api.LogEntry {
 func (o *OutputState) tail(n int) []byte { return o.Data[max(0, len(o.Data)-n):] }
 
 // Log returns the latest commands. It does not wake a parked sandbox.
-func (s *Sandbox) Log() (*api.CommandLog, error) {
-	t := s.commands
+func (t *Table) Log() (*api.CommandLog, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	log, err := t.log.decode()
@@ -129,23 +126,14 @@ func (s *Sandbox) Log() (*api.CommandLog, error) {
 	return log, nil
 }
 
-// SavedLog returns the latest commands of a saved state.
-func (rt *Runtime) SavedLog(ctx context.Context, root snapshot.Root) (*api.CommandLog, error) {
-	manifest, done, err := rt.open(ctx, root)
-	defer done()
-	if err != nil {
-		return nil, classify(err)
-	}
-	state, err := decodeState(manifest.State)
-	if err != nil {
-		return nil, err
-	}
-	ended := commandLog{encoded: state.Commands.GetLog(), dropped: state.Commands.GetLogDropped()}
+// DecodeLog returns the latest commands of a saved table, which may be nil.
+func (saved *CommandTable) DecodeLog() (*api.CommandLog, error) {
+	ended := commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	log, err := ended.decode()
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range state.Commands.GetCommands() {
+	for _, c := range saved.GetCommands() {
 		if c.Entry != nil {
 			log.Entries = append(log.Entries, c.logEntry())
 		}
@@ -161,21 +149,19 @@ var downloadFailures = []string{
 }
 
 // hintForLocked explains a failure that a limit of the sandbox's may have caused.
-func (t *commands) hintForLocked(c *command) string {
+func (t *Table) hintForLocked(c *command) string {
 	if c.Exit.Code != 0 && t.forks.refused > c.refusedForks && !c.Exit.Stalled.GetInterrupted() {
-		return fmt.Sprintf("The sandbox has reached its limit of %d processes and threads. Raise it with `--processes`, or `processes=` in Python.", t.sandbox.limits.Processes)
+		return fmt.Sprintf("The sandbox has reached its limit of %d processes and threads. Raise it with `--processes`, or `processes=` in Python.", t.Limits.Processes)
 	}
-	return t.sandbox.hintFor(c.CommandState)
+	return t.hintFor(c.CommandState)
 }
 
 // hintFor explains a failure that looks like that of a download, if the sandbox's network may be why.
-func (s *Sandbox) hintFor(c *CommandState) string {
+func (t *Table) hintFor(c *CommandState) string {
 	if c.Exit.Code == 0 {
 		return ""
 	}
-	s.mu.Lock()
-	network := s.network
-	s.mu.Unlock()
+	network := t.Sandbox.Network()
 	printed := func(text string) bool {
 		return bytes.Contains(c.Stderr.tail(failedLogTail), []byte(text)) || bytes.Contains(c.Stdout.tail(failedLogTail), []byte(text))
 	}

@@ -1,0 +1,88 @@
+package sandbox
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// This finds the jobs that had something to do while their sandbox could not run, for package command to mark.
+
+// agendaOf is for a capture that has just been made.
+func (s *Sandbox) agendaOf(pending *process.Pending) *Agenda {
+	agenda := &Agenda{Sessions: pending.Sessions, BusySessions: pending.BusySessions, WallDeadlines: pending.WallDeadlines}
+	if pending.NextTimer != process.Never {
+		agenda.DueNs = s.now() + int64(pending.NextTimer)
+	}
+	return agenda
+}
+
+// forPurpose leaves the wall clock to pauses. Those who start from a snapshot know that it is old.
+func (a *Agenda) forPurpose(p purpose) *Agenda {
+	if p.leaves {
+		return a
+	}
+	return &Agenda{DueNs: a.GetDueNs(), Sessions: a.GetSessions()}
+}
+
+// reviewAgenda is for a sandbox whose clocks have run while it had no processes. The caller holds the whole gate.
+func (s *Sandbox) reviewAgenda() {
+	if due := s.agenda.GetDueNs(); due != 0 {
+		s.commands.MarkHeldUp(time.Now().Add(time.Duration(due-s.now())), s.agenda.Sessions)
+	}
+}
+
+// reviewStandstill marks what has run since the daemon stood still, as it may have had to wait for that.
+// It must come before we make anything in the sandbox run.
+func (s *Sandbox) reviewStandstill() {
+	s.reviewing.Lock()
+	defer s.reviewing.Unlock()
+	since := s.stalls.TakeStandstill()
+	if since.IsZero() {
+		return
+	}
+	r, activity := s.current(), s.Activity()
+	// since is the last beat, which a start may have followed just before the standstill.
+	if r == nil || activity.ResidentSince.After(since.Add(stall.LeastSilence)) || s.stalls.InterruptionSince(since) == "" {
+		return
+	}
+	ran := process.RanSince(since)
+	var sessions []uint32
+	for thread, session := range r.threads() {
+		if ran(thread) {
+			sessions = append(sessions, session)
+		}
+	}
+	// If it was not for us, init has run to reap a job that is gone.
+	if activity.LastCall.Before(since) && !s.booting.Load() && !s.commands.RanSince(since) && ran(r.jail.PID()) {
+		sessions = append(sessions, 0)
+	}
+	s.commands.MarkHeldUp(since, sessions)
+}
+
+// threads returns the session of each of its programs' threads.
+func (r *run) threads() map[int]uint32 {
+	sessions := map[int]uint32{}
+	for _, thread := range r.jail.Cgroup().ThreadIDs() {
+		status, err := tracee.ReadFields(thread, "status")
+		if err == nil && thread != r.jail.PID() && !strings.HasPrefix(status.Get("State"), "Z") {
+			sessions[thread] = stall.SessionOf(status)
+		}
+	}
+	return sessions
+}
+
+// reviewDisplacement is for a sandbox that is being resumed. One who was waiting for a command has had it back as soon as could be.
+func (s *Sandbox) reviewDisplacement(away time.Duration, table *command.CommandTable) {
+	due := s.agenda.GetDueNs()
+	hadWork := len(s.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.now()) < away
+	awaited := slices.ContainsFunc(table.GetCommands(), func(c *command.CommandState) bool { return c.Exit == nil && c.Awaited && !c.Background })
+	if away > stall.Tolerated && hadWork && !awaited && !s.spec.GetStillBetweenCalls() {
+		s.commands.Owe(away)
+	}
+}
