@@ -1,21 +1,14 @@
 package bugs
 
 import (
-	"bytes"
-	"crypto/md5"
-	"encoding/xml"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -61,13 +54,9 @@ func addHostIn(t *testing.T, c *clustertest.Cluster, name, dir, store string) {
 	t.Cleanup(func() { _ = host.Process.Signal(syscall.SIGQUIT); _ = host.Wait() })
 }
 
-// A bucket is as much of S3 as the cluster uses, in memory.
-type bucket struct {
-	mu      sync.Mutex
-	objects map[string][]byte
-}
+type bucket struct{ *clustertest.Bucket }
 
-func newBucket() *bucket { return &bucket{objects: map[string][]byte{}} }
+func newBucket() *bucket { return &bucket{clustertest.NewBucket()} }
 
 // An endpoint is one way to a bucket.
 type endpoint struct {
@@ -88,54 +77,4 @@ func (b *bucket) listen(t *testing.T) *endpoint {
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
 	e.url = "s3://key:secret@" + server.Listener.Addr().String() + "/bucket?tls=0"
 	return e
-}
-
-func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	name := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/bucket"), "/")
-	body, err := io.ReadAll(r.Body)
-	if err != nil {
-		w.WriteHeader(http.StatusInternalServerError)
-		return
-	}
-	b.mu.Lock()
-	data, found := b.objects[name]
-	switch {
-	case name == "" && r.Method == http.MethodGet:
-		defer b.mu.Unlock()
-		b.listLocked(w, r)
-		return
-	case name != "" && r.Method == http.MethodPut:
-		b.objects[name] = body
-		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(body)))
-	case r.Method == http.MethodDelete:
-		delete(b.objects, name)
-		w.WriteHeader(http.StatusNoContent)
-	}
-	b.mu.Unlock()
-	switch {
-	case r.Method != http.MethodGet:
-	case found:
-		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(data))
-	default:
-		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
-	}
-}
-
-func (b *bucket) listLocked(w http.ResponseWriter, r *http.Request) {
-	type object struct {
-		Key          string
-		Size         string
-		LastModified time.Time
-	}
-	var page struct {
-		XMLName  xml.Name `xml:"ListBucketResult"`
-		Contents []object
-	}
-	query := r.URL.Query()
-	for _, name := range slices.Sorted(maps.Keys(b.objects)) {
-		if strings.HasPrefix(name, query.Get("prefix")) && name > query.Get("start-after") {
-			page.Contents = append(page.Contents, object{name, strconv.Itoa(len(b.objects[name])), time.Now()})
-		}
-	}
-	_ = xml.NewEncoder(w).Encode(page)
 }

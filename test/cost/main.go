@@ -12,13 +12,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -219,12 +219,20 @@ func report(name string, times ...time.Duration) {
 	fmt.Printf("%s %.2f\n", name, times[len(times)/2].Seconds()*1000)
 }
 
-// machineCPU is the time that all cores have not been idle for. The kernel only samples busy time, but measures idle time.
-func machineCPU() time.Duration {
+// machineCPU is the time that the cores which we may use have not been idle for. The kernel only samples busy time, but measures idle time.
+func machineCPU() (busy time.Duration) {
 	const tick = 10 * time.Millisecond
 	const idle, waiting, stolen = 3, 4, 7
-	ticks := numbers("/proc/stat", "cpu ")
-	return time.Since(epoch)*time.Duration(runtime.NumCPU()) - time.Duration(ticks[idle]+ticks[waiting]+ticks[stolen])*tick
+	var ours unix.CPUSet
+	must(unix.SchedGetaffinity(0, &ours))
+	for core, left := 0, ours.Count(); left > 0; core++ {
+		if ours.IsSet(core) {
+			ticks := numbers("/proc/stat", fmt.Sprintf("cpu%d ", core))
+			busy += time.Since(epoch) - time.Duration(ticks[idle]+ticks[waiting]+ticks[stolen])*tick
+			left--
+		}
+	}
+	return busy
 }
 
 var epoch = time.Now()
