@@ -285,7 +285,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{65, 0}
 }
 
 type Empty struct {
@@ -336,7 +336,7 @@ type Failure struct {
 	Exit *Exit `protobuf:"bytes,20,opt,name=exit,proto3" json:"exit,omitempty"`
 	// With INTERRUPTED: the failure that the command would have had otherwise, if any.
 	Otherwise *Failure `protobuf:"bytes,21,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
-	// With UNAVAILABLE: the sandbox is paused with `hold`. Retry for as long as it takes.
+	// With UNAVAILABLE: the sandbox is paused with `hold`, or the image is being pulled. Retry for as long as it takes.
 	OnHold bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	// With UNAVAILABLE: a program of the sandbox is in the way, so the wait is no fault of the cluster.
 	Own           bool `protobuf:"varint,50,opt,name=own,proto3" json:"own,omitempty"`
@@ -2635,7 +2635,10 @@ type ImportImageRequest struct {
 	// Off, as one hostile tar could then replace the files of later images. Our clients turn it on for layers that they have checked. Three
 	// images on 16 MiB of common layers then added under 18 MiB; without it, five that differed by one file added 97 MiB each. See
 	// journal/image-import.md.
-	Stacked       bool `protobuf:"varint,60,opt,name=stacked,proto3" json:"stacked,omitempty"`
+	Stacked bool `protobuf:"varint,60,opt,name=stacked,proto3" json:"stacked,omitempty"`
+	// If the name is taken by then, that image stays, and is the answer. Off, as importing again is how an image is replaced.
+	// A pull turns it on, so that a name keeps its content though its tag moves. It gains no speed. See journal/images-by-reference.md.
+	IfAbsent      bool `protobuf:"varint,120,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2698,6 +2701,74 @@ func (x *ImportImageRequest) GetStacked() bool {
 	return false
 }
 
+func (x *ImportImageRequest) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
+}
+
+type PullImageRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// A login for the registry, in place of the cluster's. It is not stored.
+	Username      string `protobuf:"bytes,2,opt,name=username,proto3" json:"username,omitempty"`
+	Password      string `protobuf:"bytes,3,opt,name=password,proto3" json:"password,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PullImageRequest) Reset() {
+	*x = PullImageRequest{}
+	mi := &file_api_yard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PullImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PullImageRequest) ProtoMessage() {}
+
+func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
+func (*PullImageRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PullImageRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *PullImageRequest) GetUsername() string {
+	if x != nil {
+		return x.Username
+	}
+	return ""
+}
+
+func (x *PullImageRequest) GetPassword() string {
+	if x != nil {
+		return x.Password
+	}
+	return ""
+}
+
 type BuildImageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All but the tar come in the first message.
@@ -2722,7 +2793,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2805,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2818,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -2818,7 +2889,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2901,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2914,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -2877,7 +2948,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2960,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2973,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -2921,7 +2992,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3004,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3017,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -2976,7 +3047,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3059,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3072,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -3055,7 +3126,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3138,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3151,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3199,7 +3270,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3282,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3295,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -3243,7 +3314,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3326,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3339,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -3297,7 +3368,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3380,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3393,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HostStatus) GetName() string {
@@ -3423,7 +3494,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3506,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3519,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -3609,7 +3680,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3692,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3705,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -3660,7 +3731,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3743,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3756,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -3703,7 +3774,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3786,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3799,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 type CollectResponse struct {
@@ -3743,7 +3814,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3826,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3839,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -3811,7 +3882,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3894,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3907,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -3863,7 +3934,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +3946,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +3959,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -3949,7 +4020,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4032,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4045,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -4037,7 +4108,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4120,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4133,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -4215,7 +4286,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4298,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4311,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -4277,7 +4348,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4360,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4302,7 +4373,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -4395,7 +4466,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4478,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4491,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Started) GetCommand() string {
@@ -4492,7 +4563,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4504,7 +4575,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4517,7 +4588,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -4590,7 +4661,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4673,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4686,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -4661,7 +4732,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4673,7 +4744,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4686,7 +4757,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -4779,7 +4850,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +4862,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +4875,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -4890,7 +4961,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4902,7 +4973,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4915,7 +4986,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -4979,7 +5050,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5062,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5075,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -5046,7 +5117,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5129,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5142,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -5106,7 +5177,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5189,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5202,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -5170,7 +5241,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5182,7 +5253,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5195,7 +5266,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -5258,7 +5329,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5270,7 +5341,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5354,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -5322,7 +5393,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5334,7 +5405,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5347,7 +5418,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -5419,7 +5490,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5431,7 +5502,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5444,7 +5515,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -5494,7 +5565,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5506,7 +5577,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5519,7 +5590,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -5615,7 +5686,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5627,7 +5698,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5640,7 +5711,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -5700,7 +5771,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5712,7 +5783,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5796,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -5777,7 +5848,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5789,7 +5860,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5802,7 +5873,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -5861,7 +5932,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +5944,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +5957,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FileInfo) GetName() string {
@@ -5969,7 +6040,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5981,7 +6052,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5994,7 +6065,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -6021,7 +6092,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6033,7 +6104,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6046,7 +6117,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -6077,7 +6148,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6089,7 +6160,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6102,7 +6173,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -6145,7 +6216,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6157,7 +6228,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6170,7 +6241,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -6439,12 +6510,17 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\"{\n" +
+	"\bMODIFIED\x10\x03\"\x98\x01\n" +
 	"\x12ImportImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
 	"\x03tar\x18\x03 \x01(\fR\x03tar\x12\x18\n" +
-	"\astacked\x18< \x01(\bR\astacked\"\xda\x02\n" +
+	"\astacked\x18< \x01(\bR\astacked\x12\x1b\n" +
+	"\tif_absent\x18x \x01(\bR\bifAbsent\"h\n" +
+	"\x10PullImageRequest\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x1a\n" +
+	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +
+	"\bpassword\x18\x03 \x01(\tR\bpassword\"\xda\x02\n" +
 	"\x11BuildImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -6771,7 +6847,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"half_close\x18F \x01(\bR\thalfClose\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
-	"\x03end\x18F \x01(\bR\x03end2\xa3\x0f\n" +
+	"\x03end\x18F \x01(\bR\x03end2\xe3\x0f\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -6790,7 +6866,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0eDeleteSnapshot\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12=\n" +
 	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12:\n" +
 	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12D\n" +
-	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12B\n" +
+	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
+	"\tPullImage\x12\x1d.forkyard.v1.PullImageRequest\x1a\x12.forkyard.v1.Image\x12B\n" +
 	"\n" +
 	"BuildImage\x12\x1e.forkyard.v1.BuildImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
 	"\tNameImage\x12\x1d.forkyard.v1.NameImageRequest\x1a\x12.forkyard.v1.Image\x127\n" +
@@ -6839,7 +6916,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),              // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),             // 1: forkyard.v1.Sandbox.State
@@ -6875,153 +6952,154 @@ var file_api_yard_proto_goTypes = []any{
 	(*DiffResponse)(nil),           // 31: forkyard.v1.DiffResponse
 	(*Change)(nil),                 // 32: forkyard.v1.Change
 	(*ImportImageRequest)(nil),     // 33: forkyard.v1.ImportImageRequest
-	(*BuildImageRequest)(nil),      // 34: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),       // 35: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),      // 36: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),     // 37: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),          // 38: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),         // 39: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),      // 40: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),     // 41: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),             // 42: forkyard.v1.HostStatus
-	(*Load)(nil),                   // 43: forkyard.v1.Load
-	(*EvictRequest)(nil),           // 44: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),           // 45: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),         // 46: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),        // 47: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),            // 48: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),           // 49: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),          // 50: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),            // 51: forkyard.v1.ExecRequest
-	(*Window)(nil),                 // 52: forkyard.v1.Window
-	(*ExecEvent)(nil),              // 53: forkyard.v1.ExecEvent
-	(*Started)(nil),                // 54: forkyard.v1.Started
-	(*Exit)(nil),                   // 55: forkyard.v1.Exit
-	(*CommandLog)(nil),             // 56: forkyard.v1.CommandLog
-	(*LogEntry)(nil),               // 57: forkyard.v1.LogEntry
-	(*Stalled)(nil),                // 58: forkyard.v1.Stalled
-	(*AttachRequest)(nil),          // 59: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),           // 60: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),          // 61: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),          // 62: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),            // 63: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),   // 64: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),        // 65: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),       // 66: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),       // 67: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),    // 68: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),            // 69: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),            // 70: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),               // 71: forkyard.v1.FileInfo
-	(*StatResponse)(nil),           // 72: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),        // 73: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),            // 74: forkyard.v1.DialRequest
-	(*DialResponse)(nil),           // 75: forkyard.v1.DialResponse
-	nil,                            // 76: forkyard.v1.Spec.EnvEntry
-	nil,                            // 77: forkyard.v1.Sandbox.LabelsEntry
-	nil,                            // 78: forkyard.v1.Snapshot.LabelsEntry
-	nil,                            // 79: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                            // 80: forkyard.v1.ListRequest.LabelsEntry
-	nil,                            // 81: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                            // 82: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                            // 83: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                            // 84: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                            // 85: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                            // 86: forkyard.v1.ExecRequest.EnvEntry
-	nil,                            // 87: forkyard.v1.CommandInfo.EnvEntry
-	nil,                            // 88: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                            // 89: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),    // 90: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 91: google.protobuf.Timestamp
+	(*PullImageRequest)(nil),       // 34: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),      // 35: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),       // 36: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),      // 37: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),     // 38: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),          // 39: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),         // 40: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),      // 41: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),     // 42: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),             // 43: forkyard.v1.HostStatus
+	(*Load)(nil),                   // 44: forkyard.v1.Load
+	(*EvictRequest)(nil),           // 45: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),           // 46: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),         // 47: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),        // 48: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),            // 49: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),           // 50: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),          // 51: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),            // 52: forkyard.v1.ExecRequest
+	(*Window)(nil),                 // 53: forkyard.v1.Window
+	(*ExecEvent)(nil),              // 54: forkyard.v1.ExecEvent
+	(*Started)(nil),                // 55: forkyard.v1.Started
+	(*Exit)(nil),                   // 56: forkyard.v1.Exit
+	(*CommandLog)(nil),             // 57: forkyard.v1.CommandLog
+	(*LogEntry)(nil),               // 58: forkyard.v1.LogEntry
+	(*Stalled)(nil),                // 59: forkyard.v1.Stalled
+	(*AttachRequest)(nil),          // 60: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),           // 61: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),          // 62: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),          // 63: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),            // 64: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),   // 65: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),        // 66: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),       // 67: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),       // 68: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),    // 69: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),            // 70: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),            // 71: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),               // 72: forkyard.v1.FileInfo
+	(*StatResponse)(nil),           // 73: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),        // 74: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),            // 75: forkyard.v1.DialRequest
+	(*DialResponse)(nil),           // 76: forkyard.v1.DialResponse
+	nil,                            // 77: forkyard.v1.Spec.EnvEntry
+	nil,                            // 78: forkyard.v1.Sandbox.LabelsEntry
+	nil,                            // 79: forkyard.v1.Snapshot.LabelsEntry
+	nil,                            // 80: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                            // 81: forkyard.v1.ListRequest.LabelsEntry
+	nil,                            // 82: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                            // 83: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                            // 84: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                            // 85: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                            // 86: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                            // 87: forkyard.v1.ExecRequest.EnvEntry
+	nil,                            // 88: forkyard.v1.CommandInfo.EnvEntry
+	nil,                            // 89: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                            // 90: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),    // 91: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 92: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	90,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	91,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	55,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	56,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	91,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	92,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	8,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	9,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	76,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	77,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	11,  // 9: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
 	1,   // 10: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	10,  // 11: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	77,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	78,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	6,   // 13: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	91,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	91,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	92,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	92,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	13,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	90,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	91,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	10,  // 18: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	78,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	91,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	91,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	79,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	92,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	92,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	7,   // 22: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	10,  // 23: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	91,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	92,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	10,  // 25: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	79,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	90,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	90,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	80,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	91,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	91,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	12,  // 29: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	7,   // 30: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	80,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	81,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	12,  // 32: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	14,  // 33: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	16,  // 34: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	90,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	91,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	9,   // 36: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	81,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	90,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	82,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	91,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
 	27,  // 39: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
 	5,   // 40: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
 	7,   // 41: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
 	16,  // 42: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	82,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	90,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	83,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	91,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	16,  // 45: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
 	32,  // 46: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
 	2,   // 47: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
 	10,  // 48: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	83,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	84,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
 	9,   // 50: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
 	15,  // 51: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	42,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	84,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	85,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	43,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	43,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	85,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	86,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	44,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
 	16,  // 56: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	86,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	90,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	52,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	54,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	55,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	58,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	87,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	91,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	53,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	55,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	56,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	59,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
 	14,  // 63: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
 	7,   // 64: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	58,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	57,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	91,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	55,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	59,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	58,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	92,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	56,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
 	16,  // 69: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
 	16,  // 70: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
 	16,  // 71: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
 	16,  // 72: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	52,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	87,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	63,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	53,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	88,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	64,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
 	16,  // 76: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
 	16,  // 77: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	88,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	89,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
 	16,  // 79: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
 	3,   // 80: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
 	16,  // 81: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
 	16,  // 82: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	91,  // 83: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	89,  // 84: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	71,  // 85: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	71,  // 86: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	92,  // 83: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	90,  // 84: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	72,  // 85: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	72,  // 86: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
 	16,  // 87: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
 	18,  // 88: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
 	19,  // 89: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
@@ -7040,83 +7118,85 @@ var file_api_yard_proto_depIdxs = []int32{
 	30,  // 102: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
 	17,  // 103: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
 	33,  // 104: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	34,  // 105: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	35,  // 106: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	17,  // 107: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	36,  // 108: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	17,  // 109: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	38,  // 110: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	44,  // 111: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	45,  // 112: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	17,  // 113: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	46,  // 114: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	48,  // 115: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	4,   // 116: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
-	40,  // 117: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	51,  // 118: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	59,  // 119: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	60,  // 120: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	61,  // 121: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	62,  // 122: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	16,  // 123: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	65,  // 124: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	67,  // 125: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	68,  // 126: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	69,  // 127: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	69,  // 128: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	69,  // 129: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	69,  // 130: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	69,  // 131: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	70,  // 132: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	74,  // 133: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	20,  // 134: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 135: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	12,  // 136: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	22,  // 137: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	12,  // 138: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	26,  // 139: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	26,  // 140: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	26,  // 141: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	26,  // 142: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	14,  // 143: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	12,  // 144: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	14,  // 145: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	23,  // 146: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 147: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	31,  // 148: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	56,  // 149: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	15,  // 150: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	15,  // 151: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	15,  // 152: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	15,  // 153: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	37,  // 154: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 155: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	39,  // 156: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 157: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	26,  // 158: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 159: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	47,  // 160: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	49,  // 161: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 162: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	41,  // 163: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	53,  // 164: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	53,  // 165: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	50,  // 166: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	50,  // 167: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	50,  // 168: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	64,  // 169: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	66,  // 170: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	50,  // 171: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	50,  // 172: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	66,  // 173: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	72,  // 174: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	73,  // 175: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	50,  // 176: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	50,  // 177: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	50,  // 178: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	75,  // 179: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	134, // [134:180] is the sub-list for method output_type
-	88,  // [88:134] is the sub-list for method input_type
+	34,  // 105: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	35,  // 106: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	36,  // 107: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	17,  // 108: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	37,  // 109: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	17,  // 110: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	39,  // 111: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	45,  // 112: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	46,  // 113: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	17,  // 114: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	47,  // 115: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	49,  // 116: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	4,   // 117: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
+	41,  // 118: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	52,  // 119: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	60,  // 120: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	61,  // 121: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	62,  // 122: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	63,  // 123: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	16,  // 124: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	66,  // 125: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	68,  // 126: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	69,  // 127: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	70,  // 128: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	70,  // 129: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	70,  // 130: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	70,  // 131: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	70,  // 132: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	71,  // 133: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	75,  // 134: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	20,  // 135: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 136: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	12,  // 137: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	22,  // 138: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	12,  // 139: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	26,  // 140: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	26,  // 141: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	26,  // 142: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	26,  // 143: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	14,  // 144: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	12,  // 145: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	14,  // 146: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	23,  // 147: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 148: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	31,  // 149: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	57,  // 150: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	15,  // 151: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	15,  // 152: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	15,  // 153: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	15,  // 154: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	15,  // 155: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	38,  // 156: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 157: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	40,  // 158: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 159: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	26,  // 160: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 161: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	48,  // 162: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	50,  // 163: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 164: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	42,  // 165: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	54,  // 166: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	54,  // 167: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	51,  // 168: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	51,  // 169: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	51,  // 170: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	65,  // 171: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	67,  // 172: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	51,  // 173: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	51,  // 174: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	67,  // 175: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	73,  // 176: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	74,  // 177: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	51,  // 178: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	51,  // 179: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	51,  // 180: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	76,  // 181: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	135, // [135:182] is the sub-list for method output_type
+	88,  // [88:135] is the sub-list for method input_type
 	88,  // [88:88] is the sub-list for extension type_name
 	88,  // [88:88] is the sub-list for extension extendee
 	0,   // [0:88] is the sub-list for field type_name
@@ -7132,7 +7212,7 @@ func file_api_yard_proto_init() {
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[49].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[50].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
@@ -7144,7 +7224,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   86,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

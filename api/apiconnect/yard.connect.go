@@ -76,6 +76,8 @@ const (
 	YardGetLogProcedure = "/forkyard.v1.Yard/GetLog"
 	// YardImportImageProcedure is the fully-qualified name of the Yard's ImportImage RPC.
 	YardImportImageProcedure = "/forkyard.v1.Yard/ImportImage"
+	// YardPullImageProcedure is the fully-qualified name of the Yard's PullImage RPC.
+	YardPullImageProcedure = "/forkyard.v1.Yard/PullImage"
 	// YardBuildImageProcedure is the fully-qualified name of the Yard's BuildImage RPC.
 	YardBuildImageProcedure = "/forkyard.v1.Yard/BuildImage"
 	// YardNameImageProcedure is the fully-qualified name of the Yard's NameImage RPC.
@@ -169,6 +171,9 @@ type YardClient interface {
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
+	// PullImage returns the image that is named by a registry's reference, and first pulls it if the cluster has none. The pull outlives
+	// the call, which is UNAVAILABLE and on hold after some seconds, and is then to be repeated.
+	PullImage(context.Context, *api.PullImageRequest) (*api.Image, error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context) (*connect.ClientStreamForClientSimple[api.BuildImageRequest, api.Image], error)
 	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
@@ -307,6 +312,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("ImportImage")),
 			connect.WithClientOptions(opts...),
 		),
+		pullImage: connect.NewClient[api.PullImageRequest, api.Image](
+			httpClient,
+			baseURL+YardPullImageProcedure,
+			connect.WithSchema(yardMethods.ByName("PullImage")),
+			connect.WithClientOptions(opts...),
+		),
 		buildImage: connect.NewClient[api.BuildImageRequest, api.Image](
 			httpClient,
 			baseURL+YardBuildImageProcedure,
@@ -407,6 +418,7 @@ type yardClient struct {
 	diff           *connect.Client[api.DiffRequest, api.DiffResponse]
 	getLog         *connect.Client[api.GetRequest, api.CommandLog]
 	importImage    *connect.Client[api.ImportImageRequest, api.Image]
+	pullImage      *connect.Client[api.PullImageRequest, api.Image]
 	buildImage     *connect.Client[api.BuildImageRequest, api.Image]
 	nameImage      *connect.Client[api.NameImageRequest, api.Image]
 	getImage       *connect.Client[api.GetRequest, api.Image]
@@ -551,6 +563,15 @@ func (c *yardClient) ImportImage(ctx context.Context) (*connect.ClientStreamForC
 	return c.importImage.CallClientStreamSimple(ctx)
 }
 
+// PullImage calls forkyard.v1.Yard.PullImage.
+func (c *yardClient) PullImage(ctx context.Context, req *api.PullImageRequest) (*api.Image, error) {
+	response, err := c.pullImage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BuildImage calls forkyard.v1.Yard.BuildImage.
 func (c *yardClient) BuildImage(ctx context.Context) (*connect.ClientStreamForClientSimple[api.BuildImageRequest, api.Image], error) {
 	return c.buildImage.CallClientStreamSimple(ctx)
@@ -693,6 +714,9 @@ type YardHandler interface {
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
+	// PullImage returns the image that is named by a registry's reference, and first pulls it if the cluster has none. The pull outlives
+	// the call, which is UNAVAILABLE and on hold after some seconds, and is then to be repeated.
+	PullImage(context.Context, *api.PullImageRequest) (*api.Image, error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context, *connect.ClientStream[api.BuildImageRequest]) (*api.Image, error)
 	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
@@ -827,6 +851,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("ImportImage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardPullImageHandler := connect.NewUnaryHandlerSimple(
+		YardPullImageProcedure,
+		svc.PullImage,
+		connect.WithSchema(yardMethods.ByName("PullImage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardBuildImageHandler := connect.NewClientStreamHandlerSimple(
 		YardBuildImageProcedure,
 		svc.BuildImage,
@@ -941,6 +971,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardGetLogHandler.ServeHTTP(w, r)
 		case YardImportImageProcedure:
 			yardImportImageHandler.ServeHTTP(w, r)
+		case YardPullImageProcedure:
+			yardPullImageHandler.ServeHTTP(w, r)
 		case YardBuildImageProcedure:
 			yardBuildImageHandler.ServeHTTP(w, r)
 		case YardNameImageProcedure:
@@ -1042,6 +1074,10 @@ func (UnimplementedYardHandler) GetLog(context.Context, *api.GetRequest) (*api.C
 
 func (UnimplementedYardHandler) ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ImportImage is not implemented"))
+}
+
+func (UnimplementedYardHandler) PullImage(context.Context, *api.PullImageRequest) (*api.Image, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.PullImage is not implemented"))
 }
 
 func (UnimplementedYardHandler) BuildImage(context.Context, *connect.ClientStream[api.BuildImageRequest]) (*api.Image, error) {

@@ -18,8 +18,9 @@ import (
 
 // callerFlags are the operator's rules on what a gateway's callers may ask for.
 type callerFlags struct {
-	frameworks, sizes, registries []string
-	noOpenEgress                  bool
+	frameworks, sizes, registries, mirrors []string
+	logins                                 string
+	noOpenEgress                           bool
 }
 
 func (f *callerFlags) add(flags *pflag.FlagSet) {
@@ -30,16 +31,19 @@ func (f *callerFlags) add(flags *pflag.FlagSet) {
 		"add or change a size that E2B's metadata may name (default sm=1cpu,2GiB md=2cpu,4GiB lg=4cpu,8GiB xl=8cpu,16GiB)")
 	// None by default: gateway.Config.Registries says why.
 	flags.StringSliceVar(&f.registries, "allow-registry", nil,
-		"a registry at a private address that builds may pull from, as HOST[:PORT]; with http:// before it, it may be sent its login without TLS")
+		"a registry at a private address that the cluster may pull from, as HOST[:PORT]; with http:// before it, it may be sent its login without TLS")
+	flags.StringArrayVar(&f.mirrors, "registry-mirror", nil, "pull a registry's images from another, as REGISTRY=HOST[:PORT][/PATH]")
+	flags.StringVar(&f.logins, "registry-logins", "", "the cluster's logins, in a file like Docker's config.json (default: those of 'docker login')")
 	// Off by default: gateway.Config.NoOpenEgress says why.
 	flags.BoolVar(&f.noOpenEgress, "no-open-egress", false,
 		"refuse sandboxes whose egress is open, as that of E2B's is by default; lists of addresses and builds still work")
 }
 
 func (f *callerFlags) apply(config *gateway.Config) error {
-	config.NoOpenEgress, config.Registries = f.noOpenEgress, f.registries
-	if err := (image.Registries{Allowed: f.registries}).Check(); err != nil {
-		return fmt.Errorf("--allow-registry: %w", err)
+	config.NoOpenEgress = f.noOpenEgress
+	config.Registries = image.Registries{Allowed: f.registries, Mirrors: f.mirrors, Logins: f.logins}
+	if err := config.Registries.Check(); err != nil {
+		return err
 	}
 	for _, name := range f.frameworks {
 		if !slices.Contains(e2b.Frameworks, e2b.Framework(name)) {
@@ -80,7 +84,10 @@ func (f *callerFlags) args() (args []string) {
 	for _, name := range f.frameworks {
 		args = append(args, "--e2b-allow="+name)
 	}
-	args = append(args, "--allow-registry="+strings.Join(f.registries, ","))
+	args = append(args, "--allow-registry="+strings.Join(f.registries, ","), "--registry-logins="+f.logins)
+	for _, mirror := range f.mirrors {
+		args = append(args, "--registry-mirror="+mirror)
+	}
 	for _, size := range f.sizes {
 		args = append(args, "--size="+size)
 	}

@@ -8,7 +8,7 @@
 //   - No sandbox outlives its step. If the builder dies, the sandbox expires within sandboxLife.
 //   - Nothing that a step leaves running reaches the next one, unless the step says that it keeps its processes.
 //
-// Lock order: a goroutine holds at most one of the keyed locks at a time. Builder.mu is held only to find such a lock.
+// Lock order: a step holds one of the keyed locks, and a pull its image's and then one layer's. Builder.mu is held only to find such a lock.
 package builder
 
 import (
@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +57,11 @@ const (
 type Builder struct {
 	// Registries may be set before its first use.
 	Registries image.Registries
+	// TakeTurn may be too. It keeps the cluster's builders from pulling the same thing at the same time.
+	TakeTurn func(ctx context.Context, name string) (done func(), err error)
+
+	// importing has an element for each pull that is fetching layers.
+	importing chan struct{}
 
 	yard *client.Client
 
@@ -68,7 +72,7 @@ type Builder struct {
 
 // New returns a Builder.
 func New(yard *client.Client) *Builder {
-	return &Builder{yard: yard, held: map[string]chan struct{}{}}
+	return &Builder{yard: yard, importing: make(chan struct{}, maxImports), held: map[string]chan struct{}{}}
 }
 
 // A Layer is a state that steps can start from: an image, or the snapshot that a step made.
@@ -323,43 +327,6 @@ func Exec(ctx context.Context, box *client.Sandbox, req *api.ExecRequest, log io
 		return err
 	}
 	return api.Errorf(api.Invalid, "the command failed with exit status %d", result.Exit.Code)
-}
-
-// Image returns the cluster's image of that name. If there is none, it first imports it from its registry.
-func (b *Builder) Image(ctx context.Context, name string, login *image.Login, log io.Writer) (*api.Image, error) {
-	unlock, err := b.lock(ctx, "image "+name)
-	if err != nil {
-		return nil, err
-	}
-	defer unlock()
-	found, err := client.Call(ctx, b.yard, b.yard.Yard.GetImage, &api.GetRequest{Id: name})
-	if api.KindOf(err) != api.NotFound || name == image.BaseName {
-		return found, err
-	}
-	return b.Pull(ctx, name, login, log)
-}
-
-// Pull imports an image from its registry, under its reference.
-func (b *Builder) Pull(ctx context.Context, reference string, login *image.Login, log io.Writer) (*api.Image, error) {
-	fmt.Fprintln(log, "Pulling", reference)
-	return b.yard.ImportFrom(ctx, func() (*api.ImportImageRequest, io.ReadCloser, error) {
-		tar, spec, err := b.Registries.Pull(ctx, reference, login, StoredChains(ctx, b.yard))
-		if failure := api.FailureOf(err); err != nil {
-			failure.Message = fmt.Sprintf("the cluster has no image %q, and %s", reference, failure.Message)
-			return nil, nil, failure.Err()
-		}
-		return &api.ImportImageRequest{Name: reference, Spec: spec, Stacked: image.IsStacked(tar)}, tar, nil
-	})
-}
-
-// StoredChains asks the cluster which layers an import can leave out. If it cannot tell, they are sent.
-func StoredChains(ctx context.Context, yard *client.Client) image.Stored {
-	return func(chain string) bool {
-		snapshots, _ := yard.ListSnapshots(ctx, map[string]string{image.LabelChain: chain})
-		return slices.ContainsFunc(snapshots, func(s *api.Snapshot) bool {
-			return s.Sandbox == "" && time.Until(s.Expires.AsTime()) > Timeout // a sandbox's has only inherited the label
-		})
-	}
 }
 
 // Publish gives a name to the layer that a step made.

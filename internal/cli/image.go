@@ -16,7 +16,7 @@ import (
 )
 
 func imageCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "image", Short: "Build, import, list and remove images", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "image", Short: "Build, pull, import, list and remove images", Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() } // without it, a mistyped command would succeed
 	importing := &cobra.Command{
 		Use: "import SOURCE [NAME]", Short: "Import an image from a registry, a tar or a directory",
@@ -28,7 +28,7 @@ func imageCommand() *cobra.Command {
 	}
 	var registries image.Registries
 	addRegistryFlag(importing, &registries)
-	cmd.AddCommand(buildCommand(), define(importing, func(ctx context.Context, s *session, args []string) error {
+	cmd.AddCommand(buildCommand(), pullCommand(), define(importing, func(ctx context.Context, s *session, args []string) error {
 		return importImage(ctx, s, registries, args)
 	}), define(&cobra.Command{
 		Use: "publish SNAPSHOT NAME", Short: "Make an image of a snapshot or a sandbox, processes and all",

@@ -147,7 +147,7 @@ func lap(since *time.Time) int64 {
 
 func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, error) {
 	if name := req.GetImage(); name != "" {
-		image, err := g.image(ctx, name)
+		image, err := g.imageToStart(ctx, name)
 		if err != nil {
 			return source{}, err
 		}

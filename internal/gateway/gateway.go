@@ -38,9 +38,9 @@ type Config struct {
 	// APIKeys are the keys that callers may use. With none, everybody is let in.
 	APIKeys []string
 	E2B     e2b.Options
-	// Registries may be at private addresses, as image.Registries.Allowed describes. There are none by default, as any caller could
-	// otherwise have the gateway send requests inside its network. Name those that builds need. See journal/registries.md.
-	Registries []string
+	// Registries says where pulls go. None may be at a private address by default, as any caller could
+	// otherwise have the gateway send requests inside its network. Allow those that are needed. See journal/registries.md.
+	Registries image.Registries
 	// NoOpenEgress refuses open egress to all but the steps of builds. It is off, as E2B's clients ask for that by default, and expect it.
 	// Turn it on where no rollout may fetch its answers or send data out. It costs a read of etcd for a fork that inherits its network.
 	// See journal/e2b-refusals.md.
@@ -58,6 +58,7 @@ type Gateway struct {
 	// self reaches this gateway as any client does.
 	self    *client.Client
 	builder *builder.Builder
+	pulls   *builder.Pulls
 	contact contact
 	// noOpenEgress is as in Config.
 	noOpenEgress bool
@@ -104,7 +105,9 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	if err := g.startE2B(ctx, config.APIKeys, config.E2B); err != nil {
 		return nil, err
 	}
-	g.builder.Registries = image.Registries{OnlyPublic: true, Allowed: config.Registries}
+	config.Registries.OnlyPublic = true
+	g.builder.Registries, g.builder.TakeTurn = config.Registries, g.ledger.TakeTurn
+	g.pulls = builder.NewPulls(ctx, g.builder)
 	go g.buryDead(ctx)
 	go g.watchCluster(ctx)
 	go g.watchContact(ctx)

@@ -105,7 +105,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	if err := h.storageRefusal(); err != nil {
 		return nil, err
 	}
-	name, spec := in.Msg().Name, in.Msg().Spec
+	name, spec, ifAbsent := in.Msg().Name, in.Msg().Spec, in.Msg().IfAbsent
 	defer h.governor.Remeasure(ctx) // the create that follows must not be refused for scratch that has gone
 	writer := h.scratch.NewWriter()
 	defer writer.Close()
@@ -143,6 +143,9 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 		var record *ledger.Image
 		if record, err = h.ledger.ImageToReplace(ctx, name); err != nil {
 			break
+		}
+		if ifAbsent && record.Rev != 0 {
+			return record.API(), nil
 		}
 		record.Spec, record.Root, record.Needs, record.LogicalBytes = spec, root, "", uint64(manifest.DataBytes())
 		if err = h.commit(ledger.Commit{Upload: up.id, Holders: chains.holders(), Put: []ledger.Record{record}}); err == nil {

@@ -26,6 +26,15 @@ var chainID = regexp.MustCompile(`^[0-9a-f]{64}$`)
 // Stored reports whether the cluster has a chain. A nil one has none.
 type Stored func(chain string) bool
 
+// count returns how many of an image's layers, given the chain of each, need not be sent.
+func (stored Stored) count(chains []string) int {
+	n := len(chains)
+	for n > 0 && (stored == nil || !stored(chains[n-1])) {
+		n--
+	}
+	return n
+}
+
 // Chains is where an import finds a chain, and leaves new ones.
 type Chains interface {
 	Open(ctx context.Context, chain string) (snapshot.Reader, snapshot.Tree, error)

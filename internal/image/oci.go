@@ -203,10 +203,7 @@ func writeRecord(w *tar.Writer, name, value string) error {
 // Otherwise a hostile image could put its files in place of another's.
 func copyLayers(w *tar.Writer, layers []v1.Layer, digests []v1.Hash, local bool, stored Stored) error {
 	chains := chainsOf(digests)
-	first := len(layers)
-	for first > 0 && (stored == nil || !stored(chains[first-1])) {
-		first--
-	}
+	first := stored.count(chains)
 	if first > 0 {
 		if err := writeRecord(w, baseRecord, chains[first-1]); err != nil {
 			return err

@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
@@ -32,18 +31,29 @@ type Registries struct {
 	OnlyPublic bool
 	// Allowed has registries as references name them. Only one with http:// before it is sent a login over a network without TLS.
 	Allowed []string
+	// Mirrors has entries of the form REGISTRY=HOST[:PORT][/PATH]. A mirror is allowed, and is asked in its registry's place
+	// by every pull that has no login of its own.
+	Mirrors []string
+	// Logins names a file like Docker's config.json, which is read for each pull. Without it, the logins are docker's or podman's.
+	Logins string
 }
 
 const plainScheme = "http://"
 
-// Check fails for an entry that names no registry.
+// Check fails for an entry that names no registry, or logins that cannot be read.
 func (r Registries) Check() error {
 	for _, entry := range r.Allowed {
 		if _, err := name.NewRegistry(strings.TrimPrefix(entry, plainScheme), name.StrictValidation); err != nil {
-			return fmt.Errorf("%q is not HOST, HOST:PORT, or either after %s", entry, plainScheme)
+			return fmt.Errorf("--allow-registry: %q is not HOST, HOST:PORT, or either after %s", entry, plainScheme)
 		}
 	}
-	return nil
+	for _, entry := range r.Mirrors {
+		if _, _, ok := parseMirror(entry); !ok {
+			return fmt.Errorf("--registry-mirror: %q is not like docker.io=mirror.example:5000/hub", entry)
+		}
+	}
+	_, err := r.keychain()
+	return err
 }
 
 // Pull is Registries.Pull for the zero value.
@@ -52,28 +62,70 @@ func Pull(ctx context.Context, reference string, login *Login, stored Stored) (i
 }
 
 // Pull is Open for a registry's reference alone: it never reads a local image.
-// With no login it uses the credentials that docker or podman has stored.
 func (r Registries) Pull(ctx context.Context, reference string, login *Login, stored Stored) (io.ReadCloser, *api.Spec, error) {
+	found, err := r.Find(ctx, reference, login)
+	if err != nil {
+		return nil, nil, err
+	}
+	return found.Open(stored)
+}
+
+// A Remote is a registry's image, whose layers have not been fetched.
+type Remote struct {
+	ref   name.Reference
+	image v1.Image
+}
+
+// Find reads an image's manifest. The login may be nil.
+func (r Registries) Find(ctx context.Context, reference string, login *Login) (Remote, error) {
 	ref, err := name.ParseReference(strings.TrimPrefix(reference, "docker://"))
 	if err != nil {
-		return nil, nil, api.Errorf(api.NotFound, "%q is neither a file nor an image reference: %v", reference, err)
+		return Remote{}, api.Errorf(api.NotFound, "%q is neither a file nor an image reference: %v", reference, err)
 	}
-	auth := remote.WithAuthFromKeychain(authn.DefaultKeychain)
-	if login != nil {
-		auth = remote.WithAuth(login)
+	auth := remote.WithAuth(login)
+	if login == nil {
+		keychain, err := r.keychain()
+		if err != nil {
+			return Remote{}, err
+		}
+		auth = remote.WithAuthFromKeychain(keychain)
+		if mirrored, ok := r.mirrored(ref); ok {
+			ref, r.OnlyPublic = mirrored, false
+		}
 	}
 	img, err := fetchImage(ref, remote.WithContext(ctx), remote.WithTransport(r.routeTo(ref.Context().RegistryStr())), auth)
-	var layers io.ReadCloser
-	var spec *api.Spec
-	if err == nil {
-		layers, spec, err = stackLayers(pulledImage{img, ctx}, false, stored, func() {})
-	}
+	return Remote{ref, pulledImage{img, ctx}}, whilePulling(ref, err)
+}
+
+// Open is as Registries.Open.
+func (r Remote) Open(stored Stored) (io.ReadCloser, *api.Spec, error) {
+	layers, spec, err := stackLayers(r.image, false, stored, func() {})
+	return layers, spec, whilePulling(r.ref, err)
+}
+
+// FirstMissing returns the chain of the lowest large layer that Open would fetch, or "".
+// If two images lack any large layer in common, on the same lower ones, this is the same for both.
+func (r Remote) FirstMissing(stored Stored) (string, error) {
+	layers, digests, err := layersOf(r.image)
 	if err != nil {
-		failure := registryFailure(err)
-		failure.Message = fmt.Sprintf("pulling %s: %s", ref, failure.Message)
-		return nil, nil, failure.Err()
+		return "", whilePulling(r.ref, err)
 	}
-	return layers, spec, nil
+	chains := chainsOf(digests)
+	for i := stored.count(chains); i < len(chains); i++ {
+		if size, err := layers[i].Size(); err != nil || size >= leastChainBytes {
+			return chains[i], whilePulling(r.ref, err)
+		}
+	}
+	return "", nil
+}
+
+func whilePulling(ref name.Reference, err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := registryFailure(err)
+	failure.Message = fmt.Sprintf("pulling %s: %s", ref, failure.Message)
+	return failure.Err()
 }
 
 func fetchImage(ref name.Reference, options ...remote.Option) (img v1.Image, err error) {
@@ -149,7 +201,8 @@ func (r Registries) routeTo(registry string) *route {
 		return slices.ContainsFunc(r.Allowed, func(entry string) bool { return strings.EqualFold(entry, prefix+registry) })
 	}
 	usual := remote.DefaultTransport.(*http.Transport)
-	t := &route{registry: registry, plainLogin: isIt(plainScheme), direct: usual.Clone(), proxied: usual}
+	t := &route{registry: registry, plainLogin: isIt(plainScheme), direct: usual.Clone(), proxied: usual.Clone()}
+	t.direct.ResponseHeaderTimeout, t.proxied.ResponseHeaderTimeout = answerTimeout, answerTimeout
 	t.private = !r.OnlyPublic || t.plainLogin || isIt("")
 	t.direct.DialContext = (&net.Dialer{Timeout: 30 * time.Second, Control: func(_, address string, _ syscall.RawConn) error {
 		to, _ := netip.ParseAddrPort(address) // what is no address is not public
@@ -177,6 +230,10 @@ func (t *route) check(to netip.Addr) error {
 const longestWait = 30 * time.Second
 
 func (t *route) RoundTrip(req *http.Request) (*http.Response, error) {
+	return download(req, t.send)
+}
+
+func (t *route) send(req *http.Request) (*http.Response, error) {
 	via, err := t.transportFor(req)
 	if err != nil {
 		return nil, err

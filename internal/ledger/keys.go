@@ -48,6 +48,8 @@ const (
 	missingPrefix     = "fy/h/" // + name: a host that has died and not come back
 	lanePrefix        = "fy/w/" // + a random name
 
+	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
+
 	clusterKey    = "fy/cluster"
 	levelKey      = "fy/level"  // absent at level 1
 	rosterKey     = "fy/roster" // put whenever a member record may have changed

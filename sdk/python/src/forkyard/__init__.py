@@ -20,8 +20,9 @@ from .errors import (
     Uncapturable,
 )
 from .ports import AsyncForward
+from .prefetch import AsyncPrefetch
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot
-from .sync import Client, Command, Forward, Group, Sandbox, Snapshot
+from .sync import Client, Command, Forward, Group, Prefetch, Sandbox, Snapshot
 from .types import (
     Change,
     Collected,
@@ -52,6 +53,7 @@ __all__ = [
     "AsyncCommand",
     "AsyncForward",
     "AsyncGroup",
+    "AsyncPrefetch",
     "AsyncSandbox",
     "AsyncSnapshot",
     "Change",
@@ -80,6 +82,7 @@ __all__ = [
     "OutOfMemory",
     "Outcome",
     "Output",
+    "Prefetch",
     "Refused",
     "Result",
     "Sandbox",

@@ -184,6 +184,8 @@ class Transport:
         self._websockets: weakref.WeakSet[aiohttp.ClientWebSocketResponse] = weakref.WeakSet()
         self._pid = os.getpid()
         self._undoing: set[asyncio.Task[None]] = set()
+        #: Work in the background, which `close` cancels.
+        self.jobs: set[asyncio.Task[None]] = set()
         #: If this is set, a call that is open asks once a second whether its gateway and its host still answer.
         self.delays: Delays | None = None
 
@@ -196,6 +198,8 @@ class Transport:
             for task in late:
                 task.cancel()
         self._disown_after_fork()
+        for job in self.jobs:
+            job.cancel()
         for websocket in self._websockets:  # closing waits for what they have yet to send
             _wait_for_reader(websocket.get_extra_info("socket"), _USER_TIMEOUT_MS)
         while self._sessions:
@@ -357,8 +361,8 @@ class Transport:
     def _disown_after_fork(self) -> None:
         """A forked process shares its parent's sockets and their epoll set, so it must neither use nor close them."""
         if self._pid != os.getpid():
-            _inherited.append((self._sessions, self._undoing))
-            self._sessions, self._undoing, self._pid = {}, set(), os.getpid()
+            _inherited.append((self._sessions, self._undoing, self.jobs))
+            self._sessions, self._undoing, self.jobs, self._pid = {}, set(), set(), os.getpid()
             self._websockets = weakref.WeakSet()
 
     def _open(self, pool: str = "") -> aiohttp.ClientSession:

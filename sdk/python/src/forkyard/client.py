@@ -15,6 +15,7 @@ from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
 from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, NotFound, Unavailable
+from .prefetch import AsyncPrefetch, Login, pull
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, Uncopied, egress, limits
 from .types import Collected, Image, Outcome, SandboxInfo, SnapshotInfo, Status
 
@@ -108,8 +109,9 @@ class AsyncClient(Uncopied):
         still_between_calls: bool | None = None,
         host: str | None = None,
         queue: float | None = None,
+        auth: Login | None = None,
     ) -> AsyncSandbox:
-        """Starts a sandbox from an image.
+        """Starts a sandbox from an image. One that the cluster lacks is pulled, if its name begins with a registry.
 
         Args:
             labels: Inherited by its snapshots and their children.
@@ -124,7 +126,10 @@ class AsyncClient(Uncopied):
             still_between_calls: Let its processes stand still between calls, so that it can always be parked.
             host: Overrides placement.
             queue: Seconds to wait for room before raising Refused.
+            auth: A user name and a password to pull with, in place of the cluster's.
         """
+        if auth:
+            await pull(self._transport, image, auth)
         spec = present(
             limits=limits(cpus, memory_mb, disk_mb, processes, cpu_weight, open_files),
             env=env and dict(env),
@@ -193,6 +198,16 @@ class AsyncClient(Uncopied):
     async def images(self) -> list[Image]:
         """Lists the images."""
         return [decode(Image, item) for item in (await self._transport.call("Yard/ListImages", {})).get("images", ())]
+
+    async def prefetch(
+        self, references: Iterable[str], *, auth: Login | None = None, on_progress: OnProgress | None = None
+    ) -> AsyncPrefetch:
+        """Has the cluster pull those of these images that it lacks, and returns at once.
+
+        This client works through the list. If it is stopped, the same call carries on where it was.
+        """
+        unique = [references] if isinstance(references, str) else list(dict.fromkeys(references))
+        return AsyncPrefetch(self._transport, unique, auth, on_progress)
 
     async def import_image(self, name: str, tar: str | os.PathLike[str], *, env: Strings | None = None) -> Image:
         """Makes an image of an uncompressed tar of a root file system. `forkyard image import` reads other forms."""

@@ -17,6 +17,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 from .client import AsyncClient
 from .command import AsyncCommand
 from .ports import AsyncForward
+from .prefetch import AsyncPrefetch
 from .sandbox import AsyncSandbox, AsyncSnapshot, Uncopied
 from .types import Change, Output
 
@@ -113,6 +114,16 @@ class Forward(_Twin[AsyncForward]):
         return self._inner.error
 
     close = _blocking(AsyncForward.close)
+
+
+class Prefetch(_Twin[AsyncPrefetch]):
+    """Images that are being pulled; see AsyncPrefetch."""
+
+    def __init__(self, inner: AsyncPrefetch) -> None:
+        self._inner, self.progress = inner, inner.progress
+
+    wait = _blocking(AsyncPrefetch.wait)
+    cancel = _blocking(AsyncPrefetch.cancel)
 
 
 class Group(list["Sandbox"]):
@@ -240,6 +251,7 @@ class Client(_Twin[AsyncClient]):
     sandboxes = _blocking(AsyncClient.sandboxes)
     snapshots = _blocking(AsyncClient.snapshots)
     images = _blocking(AsyncClient.images)
+    prefetch = _wrapping(AsyncClient.prefetch, lambda _, job: Prefetch(job))
     import_image = _blocking(AsyncClient.import_image)
     build_image = _blocking(AsyncClient.build_image)
     delete_image = _blocking(AsyncClient.delete_image)
