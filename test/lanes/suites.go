@@ -74,7 +74,7 @@ var (
 var suites = []*suite{
 	{name: "lint", lanes: 1, cores: 2, needs: []string{"linter", "venv", "frameworks"}, reads: []string{"."}, script: []string{"make", "lint", "lint-providers"}},
 
-	{name: "sandbox", lanes: 3, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox"}, flags: race},
+	{name: "sandbox", lanes: 3, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox"}, flags: race},
 	{name: "process", lanes: 1, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox/process/..."}, flags: race},
 	{name: "kernel", lanes: 1, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox/..."}, flags: race},
 	{name: "cli", lanes: 1, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"internal/cli", "internal/bench/..."}, flags: race},
