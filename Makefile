@@ -73,7 +73,7 @@ known: RUN = $(KNOWN)
 known:
 	$(LANES) known
 
-# Every promise of docs/promise-list.md that a client can see, under faults, with a new seed. It takes too long for CI.
+# Every promise of test/promises/list.md that a client can see, under faults, with a new seed. It takes too long for CI.
 promises:
 	@scripts/install.sh debian $(TEST_PACKAGES)
 	go run -tags ceph ./test/promises $(PROMISE_FLAGS)
