@@ -36,7 +36,8 @@ type box struct {
 
 // An instance is one run of a sandbox, from its start to its end on this host.
 type instance struct {
-	*sandbox.Sandbox
+	Life
+	inside
 	// began is the record that it started from. It never changes.
 	began *ledger.Sandbox
 	// unexplained says that a pause has failed to capture it, although etcd, the store and the disk were well.
@@ -200,9 +201,10 @@ func startOptions(record *ledger.Sandbox) sandbox.Options {
 }
 
 // installLocked makes started the sandbox of b's record.
-func (h *Host) installLocked(b *box, started *sandbox.Sandbox) {
-	in := &instance{Sandbox: started, began: new(*b.record)}
-	h.governor.Add(b.id, started)
+func (h *Host) installLocked(b *box, started Life) {
+	in := &instance{Life: started, began: new(*b.record)}
+	in.Sandbox, _ = started.(*sandbox.Sandbox) // a paper one has no inside
+	h.governor.Add(b.id, in.Sandbox)
 	b.live.Store(in)
 	go h.watch(b.id, in)
 }

@@ -71,14 +71,14 @@ type Config struct {
 // Host implements the Host service for one incarnation.
 type Host struct {
 	config   Config
-	given    *warden.Daemon
+	given    Given
 	ledger   *ledger.Ledger
 	self     *ledger.Incarnation
 	chunks   *cache.Cache
 	scratch  *pack.Scratch
-	files    *lazyfs.Client
-	runtime  *sandbox.Runtime
-	governor *governor.Governor
+	files    Files
+	runtime  Runtime
+	governor Governor
 	lenders  *snapshot.Lenders
 	resender resender
 
@@ -130,12 +130,17 @@ type Host struct {
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
 // Any other return means that the sandboxes must be killed.
 func Run(ctx context.Context, config Config, given *warden.Daemon) error {
+	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Whole: given.Whole, Ceiling: given.Ceiling}
+	return run(ctx, config, kept, func(h *Host) error { return h.open(given) })
+}
+
+func run(ctx context.Context, config Config, given Given, open func(*Host) error) error {
 	h := &Host{
 		config: config, given: given, ledger: config.Ledger, boxes: map[string]*box{}, lenders: snapshot.NewLenders(),
 		uploads: make(chan pack.UploadID, spareUploads),
-		working: make(chan struct{}, 8+2*runtime.NumCPU()),
-		saving:  make(chan struct{}, 2+runtime.NumCPU()),
-		pausing: make(chan struct{}, 3+runtime.NumCPU()/8),
+		working: make(chan struct{}, 8+2*given.Cores),
+		saving:  make(chan struct{}, 2+given.Cores),
+		pausing: make(chan struct{}, 3+given.Cores/8),
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
 	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
@@ -145,9 +150,10 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 	if !h.awaitDisk(ctx) {
 		return nil
 	}
-	if err := h.open(); err != nil {
+	if err := open(h); err != nil {
 		return err
 	}
+	h.shieldCluster()
 	if err := h.join(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -190,7 +196,7 @@ const captureShare = 8
 // As much again, up to mostStreamMemory, is for commands' input and output.
 const mostStreamMemory = 256 << 20
 
-func (h *Host) open() (err error) {
+func (h *Host) open(given *warden.Daemon) (err error) {
 	h.scratch, err = pack.OpenScratch(scratchDir(h.config))
 	if err != nil {
 		return err
@@ -199,33 +205,34 @@ func (h *Host) open() (err error) {
 	if h.chunks, err = openCache(h.life, h.config, h.scratch); err != nil {
 		return err
 	}
-	h.files = lazyfs.Dial(h.given.Control, warden.MountDir(h.config.Dir))
+	files := lazyfs.Dial(given.Control, warden.MountDir(h.config.Dir))
 	governing := governor.Config{
-		Dir: h.config.Dir, Whole: h.given.Whole, Services: h.given.Services, Sandboxes: h.given.Ceiling,
-		Files: h.files, Chunks: h.chunks, Scratch: h.scratch,
+		Dir: h.config.Dir, Whole: given.Whole, Services: given.Services, Sandboxes: given.Ceiling,
+		Files: files, Chunks: h.chunks, Scratch: h.scratch,
 	}
 	// Off, as it writes to the host's disk without end; that cost was not measured. It keeps the governor's samples, which show why a host
 	// decided as it did. Turn it on for a benchmark of a full host. See journal/first-full-size-run.md.
 	if dir := os.Getenv("FORKYARD_RECORD_SAMPLES"); dir != "" {
 		governing.Record = filepath.Join(dir, h.config.Name+".jsonl")
 	}
-	h.governor = governor.New(governing)
+	gov := governor.New(governing)
 	config := h.config.Sandbox
-	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), h.given.Ceiling
-	config.Files, config.Chunks, config.Scratch = h.files, h.chunks, h.scratch
+	config.Dir, config.Ceiling = filepath.Join(h.config.Dir, "run"), given.Ceiling
+	config.Files, config.Chunks, config.Scratch = files, h.chunks, h.scratch
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
-	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = h.governor.AdmitWake, h.governor.AdmitCapture, h.governor.AdmitTrial
-	config.Keeper, config.Disk, config.Store = h.given.Keeper, h.disk, &h.store
+	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = gov.AdmitWake, gov.AdmitCapture, gov.AdmitTrial
+	config.Keeper, config.Disk, config.Store = given.Keeper, h.disk, &h.store
 	config.Level = h.ledger.Level
-	config.Fenced = func() bool { return !h.given.Fence.Open() }
-	if h.runtime, err = sandbox.NewRuntime(h.life, config); err != nil {
+	config.Fenced = func() bool { return !given.Fence.Open() }
+	rt, err := sandbox.NewRuntime(h.life, config)
+	if err != nil {
 		return err
 	}
-	h.given.Fence.OnFreeze(h.runtime.TakeOverFreeze)
+	h.runtime, h.governor, h.files = realRuntime{rt}, gov, files
+	given.Fence.OnFreeze(rt.TakeOverFreeze)
 	h.chunks.SetOtherCopy(h.findSavedCopy)
-	h.governor.Start(h.life, h.runtime)
-	h.shieldCluster()
+	gov.Start(h.life, rt)
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -43,7 +42,7 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 	if err := cmp.Or(h.unfit(req.Elsewhere), h.mayAnswer(ctx)); err != nil {
 		return nil, err
 	}
-	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), runtime.NumCPU()), req.MostBusy); !ok {
+	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), h.given.Cores), req.MostBusy); !ok {
 		return &api.ReserveResponse{Busy: busy}, nil
 	}
 	request := policy.Request{Kind: policy.Group, Count: int(req.Count), Waited: req.Waited.AsDuration()}
@@ -165,7 +164,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 		}
 		defer h.governor.Release(reservation)
 		// A dead host's sandboxes come back one by one, through all gateways, and should not all choose this one.
-		h.governor.ExpectWork(api.Rush(len(admitted), runtime.NumCPU()), 0)
+		h.governor.ExpectWork(api.Rush(len(admitted), h.given.Cores), 0)
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
 		claimed := h.claimLocked(ctx, boxes, req, admitted)

@@ -56,7 +56,11 @@ type Capture struct {
 }
 
 // Release frees the capture's scratch packs. It may be called again.
-func (c *Capture) Release() { c.release() }
+func (c *Capture) Release() {
+	if c.release != nil {
+		c.release()
+	}
+}
 
 // Snapshot captures the sandbox, which runs on. A parked one stays parked.
 func (s *Sandbox) Snapshot(ctx context.Context) (*Capture, error) {
