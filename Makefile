@@ -114,6 +114,11 @@ zdtm: test-deps build
 	-$(MAKE) -k -C '$(CRIU)/test/zdtm/static'
 	go test -tags slow -count=1 -v -timeout 60m ./test/zdtm -static '$(abspath $(CRIU))/test/zdtm/static'
 
+# The control plane under 300,000 sandboxes on paper hosts. `go run ./test/scale -help` lists what SCALE can hold.
+.PHONY: scale
+scale: build
+	go run ./test/scale $(SCALE)
+
 model:
 	@scripts/install.sh debian spin gcc libc6-dev
 	test/model/check.sh

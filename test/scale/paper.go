@@ -1,0 +1,160 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/host"
+	"github.com/forkyard/forkyard/internal/host/governor"
+	"github.com/forkyard/forkyard/internal/host/policy"
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+	"github.com/forkyard/forkyard/internal/sandbox/health"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// The parts of a host.Machine that has room for everything and runs nothing.
+
+var class = cpuclass.WithLevel(process.Class(), level.Top)
+
+type paperRuntime struct {
+	chunks  *cache.Cache
+	scratch *pack.ScratchWriter // never closed, so a capture has nothing to release
+	health  *health.Monitor
+	stalls  *stall.Tracker
+}
+
+func (r *paperRuntime) Start(_ context.Context, root snapshot.Root, _ sandbox.Options) (host.Life, error) {
+	return &paperSandbox{runtime: r, root: root, done: make(chan struct{})}, nil
+}
+
+func (*paperRuntime) Alone(ctx context.Context) (context.Context, func(), error) {
+	return ctx, func() {}, nil
+}
+
+func (*paperRuntime) SavedLog(context.Context, snapshot.Root) (*api.CommandLog, error) {
+	return new(api.CommandLog), nil
+}
+
+func (r *paperRuntime) Health() *health.Monitor                          { return r.health }
+func (r *paperRuntime) Stalls() *stall.Tracker                           { return r.stalls }
+func (*paperRuntime) CheckReadable(context.Context, snapshot.Root) error { return nil }
+func (*paperRuntime) Class() string                                      { return class }
+func (*paperRuntime) CloseEgress(bool)                                   {}
+func (*paperRuntime) DropUnusedShared()                                  {}
+func (*paperRuntime) MostMemory() uint64                                 { return 1 << 35 }
+func (*paperRuntime) PagedFrom(pack.ID) []string                         { return nil }
+func (*paperRuntime) ResetConnections()                                  {}
+func (*paperRuntime) SetDeny([]netip.Prefix)                             {}
+func (*paperRuntime) Slowness() uint64                                   { return 0 }
+func (*paperRuntime) WaitForStore()                                      {}
+
+// A paperSandbox saves a real manifest, so that the host's own uploads and the collector have work.
+type paperSandbox struct {
+	runtime *paperRuntime
+	root    snapshot.Root
+	ended   atomic.Bool
+	done    chan struct{}
+}
+
+// Snapshot adds a blob, so that every descendant needs this save's pack.
+func (s *paperSandbox) Snapshot(ctx context.Context) (*sandbox.Capture, error) {
+	blob, err := snapshot.WriteBytes(ctx, s.runtime.scratch, []byte(rand.Text()))
+	if err != nil {
+		return nil, err
+	}
+	return s.capture(ctx, blob)
+}
+
+func (s *paperSandbox) Stop(ctx context.Context) (*sandbox.Capture, error) { return s.capture(ctx) }
+
+func (s *paperSandbox) capture(ctx context.Context, more ...snapshot.Blob) (*sandbox.Capture, error) {
+	from, err := snapshot.Open(ctx, s.runtime.chunks, s.root)
+	if err != nil {
+		return nil, err
+	}
+	root, err := snapshot.Write(ctx, s.runtime.scratch, &snapshot.Manifest{Files: from.Files, Memory: append(more, from.Memory...), State: []byte(rand.Text())})
+	return &sandbox.Capture{Root: root, Needs: class}, err
+}
+
+func (s *paperSandbox) Destroy() {
+	if !s.ended.Swap(true) {
+		close(s.done)
+	}
+}
+
+func (s *paperSandbox) Err() error {
+	if s.ended.Load() {
+		return sandbox.ErrClosed
+	}
+	return nil
+}
+
+func (s *paperSandbox) Done() <-chan struct{}        { return s.done }
+func (*paperSandbox) Continue()                      {}
+func (*paperSandbox) ForgetUnreadable(error) bool    { return false }
+func (*paperSandbox) Wake(context.Context) error     { return nil }
+func (*paperSandbox) AwaitWarm(context.Context)      {}
+func (*paperSandbox) LoadUsualFiles(context.Context) {}
+func (*paperSandbox) LostMemory() error              { return nil }
+func (*paperSandbox) Parked() bool                   { return false }
+func (*paperSandbox) Warnings() []string             { return nil }
+func (*paperSandbox) Usage() *api.Usage              { return new(api.Usage) }
+func (*paperSandbox) CaptureBytes() uint64           { return 0 }
+func (*paperSandbox) DiskBytes() uint64              { return 0 }
+func (*paperSandbox) OffloadedBytes() uint64         { return 0 }
+func (*paperSandbox) WakeBytes() uint64              { return 0 }
+
+type paperGovernor struct{}
+
+func (paperGovernor) AdmitCommand(context.Context, *sandbox.Sandbox) (func(), error) {
+	return func() {}, nil
+}
+func (paperGovernor) AdmitPause(context.Context, uint64, bool) (func(), error) { return func() {}, nil }
+func (paperGovernor) Reserve(context.Context, policy.Request, time.Duration) (string, error) {
+	return "room", nil
+}
+func (paperGovernor) Load() governor.Load { return governor.Load{MemoryLimit: 1 << 36, Busy: 1} }
+
+func (paperGovernor) Add(string, *sandbox.Sandbox)                         {}
+func (paperGovernor) AwaitRelease(context.Context, *sandbox.Sandbox) error { return nil }
+func (paperGovernor) DiskIsShort(uint64) bool                              { return false }
+func (paperGovernor) Displacements() <-chan governor.Displacement          { return nil }
+func (paperGovernor) Drain(context.Context) error                          { return nil }
+func (paperGovernor) ExpectWork(_, _ float64) (float64, bool)              { return 1, true }
+func (paperGovernor) Holds(string) bool                                    { return true }
+func (paperGovernor) KeepResident(*sandbox.Sandbox) func()                 { return func() {} }
+func (paperGovernor) NoteResume(*sandbox.Sandbox, time.Duration)           {}
+func (paperGovernor) Paused()                                              {}
+func (paperGovernor) Refresh(context.Context)                              {}
+func (paperGovernor) Release(string)                                       {}
+func (paperGovernor) Remeasure(context.Context)                            {}
+func (paperGovernor) Remove(*sandbox.Sandbox)                              {}
+func (paperGovernor) ResumeRequest([]string, time.Duration) policy.Request { return policy.Request{} }
+func (paperGovernor) SetStore(policy.Store)                                {}
+func (paperGovernor) SetStoreUsed(uint64)                                  {}
+func (paperGovernor) WhyWaiting(*sandbox.Sandbox) string                   { return "" }
+
+type paperFiles struct{}
+
+func (paperFiles) Evict(context.Context, cache.Eviction) error       { return nil }
+func (paperFiles) Needed(context.Context) (none api.Sketch, _ error) { return none, nil }
+func (paperFiles) Ping(context.Context) error                        { return nil }
+func (paperFiles) Share(context.Context, []pack.ID) error            { return nil }
+func (paperFiles) Stats(context.Context) (lazyfs.Stats, error)       { return lazyfs.Stats{}, nil }
+
+type paperCgroup struct{}
+
+func (paperCgroup) Usage() (cgroup.Usage, error) { return cgroup.Usage{}, nil }
+func (paperCgroup) Kill(context.Context) error   { return nil }
