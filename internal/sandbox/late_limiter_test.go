@@ -77,8 +77,8 @@ func TestNothingRunsBetweenACountAndItsCPUTime(t *testing.T) {
 		}
 		return after
 	}
-	killed, err := l.Count(b.memoryLimit().Bytes())
+	killed, micros, err := l.Count(b.memoryLimit().Bytes())
 	check(t, err)
 	equal(t, killed, false)
-	equal(t, l.CountedMicros() > 0, true)
+	equal(t, micros > 0, true)
 }

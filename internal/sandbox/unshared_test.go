@@ -35,7 +35,7 @@ func TestTheLimitIsKeptUnderADebugger(t *testing.T) {
 	b.have(`subprocess.Popen(["sleep", "999"], preexec_fn=lambda: ctypes.CDLL(None).ptrace(0, 0, 0, 0))`)
 	// Pages that it writes, or that a worker shares, still count once.
 	b.have("heap[::4096] = bytes(90 << 8); worker = os.fork() or (hashlib.sha1(heap), time.sleep(1), os._exit(0)); assert not os.waitpid(worker, 0)[1]; time.sleep(1)")
-	equal(t, b.current().limiter.Kills(), 0)
+	equal(t, b.current().limiter.OwnKills(), 0)
 
 	b = y.startObeying(t, 128)
 	b.have("import ctypes, subprocess; heap = os.urandom(90 << 20)")

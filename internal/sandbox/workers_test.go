@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -140,9 +139,9 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	// The limiter may count it at any time from now on.
 	count := func() {
 		t.Helper()
-		_, err := (&memlimit.Limiter{Run: b.current().limiter.Run}).Count(b.memoryLimit().Bytes())
+		_, _, err := b.current().limiter.Count(b.memoryLimit().Bytes())
 		check(t, err)
-		equal(t, b.current().limiter.Kills(), 0)
+		equal(t, b.current().limiter.OwnKills(), 0)
 	}
 	check(t, b.OffloadNow(t.Context()))
 	count()

@@ -14,5 +14,5 @@ func (l *Limiter) Suspend() (resume func()) {
 	return l.mu.Unlock
 }
 
-// CountedMicros is the CPU time that the last Count has covered.
-func (l *Limiter) CountedMicros() uint64 { return l.countedMicros }
+// OwnKills is Kills without the kernel's.
+func (l *Limiter) OwnKills() uint64 { return l.ownKills.Load() }

@@ -77,7 +77,8 @@ func (l *Limiter) look() time.Duration {
 		return next
 	}
 	began := time.Now()
-	killed, err := l.Count(limit)
+	killed, micros, err := l.Count(limit)
+	l.countedMicros = max(l.countedMicros, micros)
 	if err != nil {
 		slog.Debug("cannot count a sandbox's memory", "sandbox", l.ID, "err", err)
 		return latestLook
@@ -114,11 +115,11 @@ func (l *Limiter) ownBytes() uint64 {
 	return held - min(held, l.mostCopied()+sharedSlack)
 }
 
-// Count measures the sandbox exactly, and kills its largest process if it is over the limit.
-func (l *Limiter) Count(limit uint64) (killed bool, err error) {
+// Count measures the sandbox exactly, and kills its largest process if it is over the limit. micros is the CPU time that the count covers.
+func (l *Limiter) Count(limit uint64) (killed bool, micros uint64, err error) {
 	life, release, err := l.Sandbox.Lock()
 	if err != nil {
-		return false, err
+		return false, 0, err
 	}
 	defer release()
 	defer l.Jail.Excuse()()
@@ -130,7 +131,7 @@ func (l *Limiter) Count(limit uint64) (killed bool, err error) {
 		killed = true
 		l.ownKills.Add(1)
 	}
-	noteCPUTime := func() { l.countedMicros = l.CPUMicros() } // whatever runs from then on has not been counted
+	noteCPUTime := func() { micros = l.CPUMicros() } // whatever runs from then on has not been counted
 	copied, err := l.Processes.EnforceLimit(life, limit-shared, killing, noteCPUTime)
 	if err == nil {
 		lowerTo(copied)
@@ -138,5 +139,5 @@ func (l *Limiter) Count(limit uint64) (killed bool, err error) {
 		noteCPUTime()
 		err = l.Processes.EnforceLimitRunning(limit, l.ownBytes, killing)
 	}
-	return killed, err
+	return killed, micros, err
 }
