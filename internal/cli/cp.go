@@ -14,9 +14,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -191,7 +191,10 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 	switch info.Mode & syscall.S_IFMT {
 	case syscall.S_IFLNK:
 		_ = root.Remove(local)
-		return root.Symlink(info.ExactLink(), local)
+		if err := root.Symlink(info.ExactLink(), local); err != nil {
+			return err
+		}
+		return setTime(root, local, info, unix.AT_SYMLINK_NOFOLLOW)
 	case syscall.S_IFREG:
 		c.bytes += int(info.Size)
 		c.jobs = append(c.jobs, func(ctx context.Context) error {
@@ -235,10 +238,24 @@ func keepTime(root *os.Root, name string, info *api.FileInfo) error {
 	if local, err := root.Stat(name); err != nil || info.Modified == nil || !local.IsDir() && !local.Mode().IsRegular() {
 		return err
 	}
-	if err := root.Chtimes(name, time.Time{}, info.Modified.AsTime()); !errors.Is(err, fs.ErrPermission) {
+	if err := setTime(root, name, info, 0); !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return nil
+}
+
+// setTime stands in for Root.Chtimes, which follows links, and cannot set a time after 2262.
+func setTime(root *os.Root, name string, info *api.FileInfo, flags int) error {
+	modified, err := unix.TimeToTimespec(info.Modified.AsTime())
+	if err != nil {
+		return err
+	}
+	dir, err := root.Open(filepath.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return unix.UtimesNanoAt(int(dir.Fd()), filepath.Base(name), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, modified}, flags)
 }
 
 // removeFile removes anything but a directory.

@@ -47,6 +47,11 @@ echo mine >mine
 fails 1 "no such file" forkyard cp "$box:/dangling" mine
 is "$(cat mine)" mine
 
+# Links keep their own times, and any time comes out as it was.
+forkyard exec "$box" -- 'mkdir /timed; cd /timed; touch -d @10000000000 late; ln -s late link; touch -h -d @1000000000 link'
+forkyard cp "$box:/timed" timed
+is "$(stat -c %Y timed/late timed/link | xargs)" "10000000000 1000000000"
+
 # Nothing is written above the destination, and what cannot be copied is an error.
 mkdir -p upper/lower && echo local >upper/data && mkfifo pipe
 forkyard exec "$box" -- 'mkdir -p /keep/in; echo precious >/keep/data; mkfifo /pipe'
