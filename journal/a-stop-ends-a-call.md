@@ -1,6 +1,6 @@
 # A stop ends the call that a thread is in
 
-**Ids.** UC-3, UC-4, KN-26, KN-33. Each keeps its marked test.
+**Ids.** UC-3, UC-4, KN-26, KN-33. What has no cure keeps its marked test.
 
 Nothing stops a thread inside a call. ptrace and both freezers send it back to user mode, as a signal does, and what the call held is gone before we can look: its reference to a file, its timer, its place in a message.
 We make the call again, or finish it. A refusal cannot help, for two reasons. The harm is done by the stop itself, which comes first. And a fence or a hold must stop a sandbox whatever it is doing.
@@ -14,12 +14,18 @@ We make the call again, or finish it. A refusal cannot help, for two reasons. Th
 | KN-33 | The timer of `VTIME` | It runs only once a call has its first byte, so the rest could wait for ever |
 | KN-33 | A reading of the clock under a handler that waits in the vDSO | It lies in registers that differ with each build of the kernel |
 | KN-33 | What is left of a socket's timeout | No call takes it. A wait in `ppoll` stands in for a lone thread that receives. With threads that broke cancellation, and for a send it turned successes into `EAGAIN`: [both were tried](bug-calls-after-restore.md). The timeout is late, and never early |
+| KN-33 | That `SIGSTOP` and `SIGCONT` end a lone thread's receive that has a timeout | It waits out its time in our `ppoll`. We stopped and continued each call that can wait for a socket: `poll`, `ppoll`, `select` and `pselect` go on, and only `recv` and `epoll_wait` give `EINTR`. The first has the socket's whole timeout, which frequent stops would put off for ever. The second takes one of the program's descriptors, and leaks it if a handler jumps out |
 
-## What more code in the program could end
-These are not shown to be impossible, and stay open. Each needs a new stub in the program's memory, whose bytes become a format for good.
+## What a second stub ended
+The stub for transfers makes a second call for the rest of the first. Level 2 has another, of 238 bytes (`process/transfer_stub.go`), for TCP and for the cases that the first cannot finish. Pipes and most Unix sockets keep the first.
 
-| Id | What | The stub that it needs |
+| Id | What | Ending |
 |---|---|---|
-| UC-4 | A half-done TCP transfer takes the error of a later reset, which cannot be put back | One that waits in `ppoll`, and skips its call on `POLLERR`. Every blocked upload would go through it, at every stop, to turn `EPIPE` into `ECONNRESET` |
-| KN-33 | `sendmmsg` on a stream, and calls with iovecs that peek or wait for a minimum, return short, as after any signal | One that walks the program's messages and mends their counts |
-| KN-33 | A stop and a continue no longer end a lone thread's receive that has a timeout | None: taking out the wait in `ppoll` would end it, and bring back a timeout that frequent stops put off for ever |
+| UC-4 | A half-done TCP receive took the error of a later reset, as the second call had moved nothing itself | Fixed. It waits in `poll`, which takes no error, and after a hangup calls only if `FIONREAD` says that there are bytes |
+| UC-4 | So did a send, and the next one raised `SIGPIPE` | An explicit error: the send reports the reset in place of its count. A loop that sends all cannot tell. A `poll` first would leave the race between it and the send, and between iovecs it would wait for more room than the send needs |
+| KN-33 | `sendmmsg` on a stream returned short | Fixed. The half-sent message gets a frame of its own, above which the rest wait, and its `msg_len` is mended |
+| KN-33 | So did a call with iovecs that waits for `SO_RCVLOWAT` or `VMIN` | Fixed. The frame has a total at which the iovecs end |
+| KN-33 | So did a `recvmsg` that peeks | Fixed, with no stub: it is made again |
+
+**A wrong guess.** We had taken each of these to need a stub of its own.
+The tests are the rows `readv`, `iovecs`, `peek` and `stream` of `test_a_call_that_is_half_done_finishes_whole`, and the two whose names end in `leaves_a_reset_for_the_next`. All failed before.

@@ -1,6 +1,6 @@
 # Some calls begin again after a restore
 
-**Status.** [a-stop-ends-a-call.md](a-stop-ends-a-call.md) says what has no cure, and what only a new stub could end. What follows is the record up to then.
+**Status.** [a-stop-ends-a-call.md](a-stop-ends-a-call.md) says what has no cure, and what a new stub ended. What follows is the record up to then.
 
 **Ids:** KN-33, which was among the known issues of 20b9ba7. Fixed: a ping's reply, `pwritev2`, `recvmmsg`, `sendmmsg` of datagrams, the timeout for receiving in a process with one thread, and a stopped job in the vDSO. The rest is open. **Found** before 20b9ba7, whose review listed it.
 

@@ -1,8 +1,8 @@
 # A transfer that was half done swallows a reset
 
-**Status.** [a-stop-ends-a-call.md](a-stop-ends-a-call.md) says what has no cure, and what only a new stub could end. What follows is the record up to then.
+**Status.** [a-stop-ends-a-call.md](a-stop-ends-a-call.md) has its ending. What follows is the record up to then.
 
-**Ids.** UC-4. It is open. **Found by** an independent tester.
+**Ids.** UC-4. **Found by** an independent tester.
 
 **How it showed.** A `recv(MSG_WAITALL)` had three bytes when it was captured, and its peer then reset the connection. It returned them, and the next call gave a clean end in place of `ECONNRESET`.
 After a blocked `send`, the next one raised `SIGPIPE`.

@@ -212,13 +212,9 @@ func roomNear(taken []tracee.Mapping, size, near uint64) (uint64, bool) {
 func (p *patient) MoveThreads(move func(uint64) uint64) error {
 	for _, t := range p.threads {
 		moveThread(t, move)
-		var returns []uint64 // where return addresses lie
+		returns := stubReturns(t) // where return addresses lie
 		for _, frame := range t.frames {
 			returns = append(returns, frame.address+uint64(len(frame.registers))-8)
-		}
-		if t.Regs.Rip-stubAddr < uint64(len(transferStub)) || t.Regs.Rip-shieldAddr < uint64(len(shieldStub)) ||
-			t.Regs.Rip-receiveAddr < uint64(len(receiveStub)) {
-			returns = append(returns, t.Regs.Rsp)
 		}
 		for _, at := range returns {
 			var word [8]byte

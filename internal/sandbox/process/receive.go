@@ -46,22 +46,14 @@ func keepReceiveTimeout(t *thread) {
 		return
 	}
 	r, c := &t.Regs, t.sleep.call
-	if !t.sleep.interrupted || r.Rax != restartNoHand || !c.receives() || r.Rip == stubAddr+2 || t.loan != nil || r.Cs != longMode {
+	if !t.sleep.interrupted || r.Rax != restartNoHand || !c.receives() || isInTransfer(r) || t.loan != nil || r.Cs != longMode {
 		return
 	}
-	fd, err := tracee.BorrowFD(t.TID, int(int32(c.args[0])))
-	if err != nil {
+	number := int(int32(c.args[0]))
+	whole := receiveTimeout(t.TID, number)
+	if whole == 0 || socketOption(t.TID, number, unix.SO_RCVLOWAT) != 1 { // then poll can wait for more than the call
 		return
 	}
-	defer unix.Close(fd)
-	limit, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
-	if err != nil || limit.Nano() == 0 {
-		return
-	}
-	if least, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT); least != 1 { // then poll can wait for more than the call
-		return
-	}
-	whole := decodeTime(uint64(limit.Sec), uint64(limit.Usec), time.Microsecond)
 	waiting := sleep{interrupted: true, deadline: t.deadlineOf(whole)}
 	frame := le.AppendUint64(le.AppendUint64(nil, r.Rip), uint64(c.nr))
 	frame = le.AppendUint32(le.AppendUint32(frame, uint32(c.args[0])), unix.POLLIN)
@@ -77,4 +69,18 @@ func keepReceiveTimeout(t *thread) {
 	r.Rdi, r.Rsi, r.Rdx, r.R10 = sp+16, 1, sp+24, 0
 	waiting.call = callIn(r)
 	t.sleep = waiting
+}
+
+// receiveTimeout returns a socket's SO_RCVTIMEO in nanoseconds, or zero.
+func receiveTimeout(tid, number int) int64 {
+	fd, err := tracee.BorrowFD(tid, number)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(fd)
+	limit, err := unix.GetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
+	if err != nil {
+		return 0
+	}
+	return decodeTime(uint64(limit.Sec), uint64(limit.Usec), time.Microsecond)
 }

@@ -11,40 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A stop cuts short a blocking write that has moved some of its bytes, and a program that expects no signals may
-// not look at the count: Python's unbuffered output does not. So the thread finishes the transfer in a stub, which
-// stays in the process as ordinary memory. It makes one call, and then one for each iovec that is left. Its frame,
-// below the red zone, is {return address, bytes done, next iovec, end of iovecs, call, the program's six arguments}.
-var transferStub = []byte{
-	0x0f, 0x05, // start: syscall
-	0x48, 0x85, 0xc0, // test rax, rax
-	0x78, 0x29, // js end: an error after some bytes is not reported
-	0x48, 0x01, 0x44, 0x24, 0x08, // add [rsp+8], rax
-	0x48, 0x39, 0xd0, // cmp rax, rdx
-	0x75, 0x1f, // jne end
-	0x48, 0x8b, 0x4c, 0x24, 0x10, // mov rcx, [rsp+16]
-	0x48, 0x3b, 0x4c, 0x24, 0x18, // cmp rcx, [rsp+24]
-	0x73, 0x13, // jae end
-	0x48, 0x83, 0x44, 0x24, 0x10, 0x10, // add [rsp+16], 16
-	0x48, 0x8b, 0x31, // mov rsi, [rcx]
-	0x48, 0x8b, 0x51, 0x08, // mov rdx, [rcx+8]
-	0x8b, 0x44, 0x24, 0x20, // mov eax, [rsp+32]
-	0xeb, 0xd0, // jmp start
-	0x48, 0x8b, 0x44, 0x24, 0x08, // end: mov rax, [rsp+8]
-	0x48, 0x8b, 0x7c, 0x24, 0x28, // mov rdi, [rsp+40]
-	0x48, 0x8b, 0x74, 0x24, 0x30, // mov rsi, [rsp+48]
-	0x48, 0x8b, 0x54, 0x24, 0x38, // mov rdx, [rsp+56]
-	0x4c, 0x8b, 0x54, 0x24, 0x40, // mov r10, [rsp+64]
-	0x4c, 0x8b, 0x44, 0x24, 0x48, // mov r8, [rsp+72]
-	0x4c, 0x8b, 0x4c, 0x24, 0x50, // mov r9, [rsp+80]
-	0xc2, redZone + transferFrame - 8, 0, // ret, dropping the frame
-}
-
 const (
-	redZone       = 128
-	transferFrame = 88
-	// stubAddr lies below anywhere that executables are linked, and above mmap_min_addr.
-	stubAddr    = 0xe0000
 	iovecSize   = 16
 	mmsghdrSize = 64
 	mostIovecs  = 1024 // and the most messages in one sendmmsg
@@ -54,6 +21,11 @@ const (
 type remainder struct {
 	call
 	iovecs span
+	// total, unless it is zero, is where the whole transfer ends, before its iovecs do. With a message, it is that one's length.
+	total uint64
+	// message is the rest of one that a sendmmsg has counted, and of which only some bytes were sent.
+	message *remainder
+	sent    uint64
 }
 
 // isReturning reports whether a thread is on its way back from a call, with a count.
@@ -95,13 +67,35 @@ func cutShort(t *thread) (rest remainder, ok bool) {
 	case unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE:
 		fd, buffer, length = a[2], new(uint64), &a[4]
 	}
-	if done >= *length || !goesOn(t.TID, rest.call, int(int32(fd))) {
+	if rest.nr == unix.SYS_SENDMMSG {
+		rest.noteHalfSent(t.TID, *buffer+(done-1)*unit)
+	}
+	if done >= *length && rest.message == nil || !goesOn(t.TID, rest.call, int(int32(fd))) {
 		return rest, false
 	}
 	if *buffer, *length = *buffer+done*unit, *length-done; rest.nr == unix.SYS_SPLICE {
 		a[5] |= unix.SPLICE_F_NONBLOCK // once it has moved something, it does not wait for the pipe
 	}
 	return rest, true
+}
+
+// noteHalfSent looks at the last message that a sendmmsg has counted.
+func (rest *remainder) noteHalfSent(tid int, header uint64) {
+	var length [4]byte
+	if tracee.ReadMemory(tid, header+unix.SizeofMsghdr, length[:]) != nil {
+		return
+	}
+	sent := uint64(le.Uint32(length[:]))
+	message, done, ok := unvector(tid, call{nr: unix.SYS_SENDMSG, args: [6]uint64{rest.args[0], header, rest.args[3]}}, sent)
+	iovecs := make([]byte, message.iovecs.End-message.iovecs.Start)
+	if !ok || tracee.ReadMemory(tid, message.iovecs.Start, iovecs) != nil {
+		return
+	}
+	message.args[1], message.args[2] = message.args[1]+done, message.args[2]-done
+	rest.message, rest.sent, rest.total = &message, sent, sent+message.args[2]
+	for iovec := range slices.Chunk(iovecs, iovecSize) {
+		rest.total += le.Uint64(iovec[8:])
+	}
 }
 
 // receiveModes are the flags that change what a receive on a stream takes, or waits for.
@@ -111,7 +105,9 @@ const receiveModes = unix.MSG_WAITALL | unix.MSG_PEEK | unix.MSG_DONTWAIT | unix
 // That asks for no more than is missing, since the minimum would apply to it afresh.
 func belowMinimum(tid int, c call, done uint64) (rest remainder, ok bool) {
 	const terminalMajor, mostAtOnce = 136, 64 // the kernel reads a terminal in such pieces, and waits only for the first
-	if c.nr != unix.SYS_READ && (c.nr != unix.SYS_RECVFROM || c.args[3]&receiveModes != 0) || done >= c.args[2] {
+	rest, ofFirst, ok := unvector(tid, c, done)
+	c = rest.call
+	if !ok || c.nr != unix.SYS_READ && (c.nr != unix.SYS_RECVFROM || c.args[3]&receiveModes != 0) || ofFirst >= c.args[2] {
 		return rest, false
 	}
 	number, least := int(int32(c.args[0])), 0
@@ -133,20 +129,28 @@ func belowMinimum(tid int, c call, done uint64) (rest remainder, ok bool) {
 			least = min(int(modes.Cc[unix.VMIN]), mostAtOnce)
 		}
 	}
-	wanted := min(uint64(least), c.args[2])
-	c.args[1], c.args[2] = c.args[1]+done, wanted-done
-	return remainder{call: c}, done < wanted
+	missing, room := uint64(least)-done, c.args[2]-ofFirst
+	c.args[1], c.args[2] = c.args[1]+ofFirst, min(missing, room)
+	if missing <= room || rest.iovecs.Start == rest.iovecs.End {
+		return remainder{call: c}, done < uint64(least)
+	}
+	return remainder{call: c, iovecs: rest.iovecs, total: uint64(least)}, done < uint64(least)
 }
 
 // peekedShort reports whether a thread is returning from a peek that would have waited for more. That has taken nothing.
 func peekedShort(t *thread) bool {
-	c, done := callIn(&t.Regs), t.Regs.Rax
-	if c.nr != unix.SYS_RECVFROM || c.args[3]&receiveModes != unix.MSG_WAITALL|unix.MSG_PEEK || !isReturning(t) || done >= c.args[2] {
+	made := callIn(&t.Regs)
+	if made.nr != unix.SYS_RECVFROM && made.nr != unix.SYS_RECVMSG || !isReturning(t) {
+		return false
+	}
+	c, done, ok := unvector(t.TID, made, t.Regs.Rax)
+	if !ok || c.args[3]&receiveModes != unix.MSG_WAITALL|unix.MSG_PEEK || done >= c.args[2] {
 		return false
 	}
 	number := int(int32(c.args[0]))
 	_, blocks := statIfBlocking(t.TID, number)
-	return blocks && socketOption(t.TID, number, unix.SO_TYPE) == unix.SOCK_STREAM && socketOption(t.TID, number, unix.SO_PEEK_OFF) <= 0
+	// A peek at a Unix socket waits only for its first byte.
+	return blocks && socketOption(t.TID, number, unix.SO_PROTOCOL) == unix.IPPROTO_TCP && socketOption(t.TID, number, unix.SO_PEEK_OFF) <= 0
 }
 
 func statIfBlocking(tid, number int) (stat unix.Stat_t, ok bool) {
@@ -219,8 +223,6 @@ func goesOn(tid int, c call, number int) bool {
 		return format == unix.S_IFCHR && unix.Major(stat.Rdev) == 1 // /dev/zero and /dev/urandom, which ignore the offset
 	case unix.SYS_RECVFROM:
 		return socketOption(tid, number, unix.SO_TYPE) == unix.SOCK_STREAM
-	case unix.SYS_SENDMMSG: // on a stream the last that it counts may be half sent
-		return socketOption(tid, number, unix.SO_TYPE) != unix.SOCK_STREAM
 	case unix.SYS_RECVMMSG: // older kernels leave the interruption as the socket's error, which the program must not get
 		why := uint64(-socketOption(tid, number, unix.SO_ERROR))
 		left, timed := readTime(tid, c.args[4], time.Nanosecond)
@@ -251,29 +253,10 @@ func resumeTransfers(threads []*thread) {
 			t.Regs.Rax, t.sleep = restartNoHand, sleep{call: callIn(&t.Regs), interrupted: true}
 			continue
 		}
-		rest, ok := cutShort(t)
-		if !ok {
-			keepReceiveTimeout(t)
-			continue
-		}
-		r, frame := t.Regs, make([]byte, transferFrame)
-		if r.Rip == stubAddr+2 && tracee.ReadMemory(t.TID, r.Rsp, frame) == nil { // cut short again
-			le.PutUint64(frame[8:], le.Uint64(frame[8:])+r.Rax)
-		} else if installStub(t.Thread, stubAddr, transferStub) == nil {
-			args := callIn(&r).args
-			for i, word := range append([]uint64{r.Rip, r.Rax, rest.iovecs.Start, rest.iovecs.End, uint64(rest.nr)}, args[:]...) {
-				le.PutUint64(frame[8*i:], word)
-			}
-			r.Rsp -= redZone + transferFrame
+		if rest, ok := cutShort(t); ok {
+			rest.finish(t)
 		} else {
-			continue
-		}
-		if tracee.WriteMemory(t.TID, r.Rsp, frame) == nil {
-			r.Rip, r.Orig_rax, r.Rax = stubAddr+2, uint64(rest.nr), restartNoHand
-			for i, register := range argRegisters(&r) {
-				*register = rest.args[i]
-			}
-			t.Regs, t.sleep = r, sleep{call: callIn(&r), interrupted: true}
+			keepReceiveTimeout(t)
 		}
 	}
 }

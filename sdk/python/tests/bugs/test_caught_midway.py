@@ -45,6 +45,12 @@ other_side = lambda: b.send(b"y")""",
 a, b = socket.socketpair(); a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2); b.send(b"x")
 call = lambda: os.readv(a.fileno(), [bytearray(2)]) == 2
 other_side = lambda: b.send(b"y")""",
+    "iovecs": """
+a, b = socket.socket(), socket.create_server(("127.0.0.1", 0))
+a.connect(b.getsockname()); b = b.accept()[0]; a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 4); b.send(b"w")
+parts = [bytearray(2), bytearray(), bytearray(1), bytearray(3), bytearray(1)]
+call = lambda: os.readv(a.fileno(), parts) == 4 and b"".join(parts) == b"wxyz" + bytes(3)
+other_side = lambda: (a.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1), b.send(b"xyz"))""",
     "peek": """
 a, b = socket.socket(), socket.create_server(("127.0.0.1", 0))
 a.connect(b.getsockname()); b = b.accept()[0]; b.send(b"x")
@@ -67,10 +73,11 @@ call = lambda: libc.sendmmsg(a.fileno(), ctypes.create_string_buffer(64 * 1000),
 other_side = lambda: [b.recv(1) for _ in range(1000)]""",
     "stream": """
 a, b = socket.socketpair(); data = ctypes.create_string_buffer(1 << 20)
-vector = ctypes.create_string_buffer(struct.pack("2Q", ctypes.addressof(data), len(data)))
-headers = ctypes.create_string_buffer(struct.pack("16x2Q32x", ctypes.addressof(vector), 1) * 2)
-call = lambda: libc.sendmmsg(a.fileno(), headers, 2, 0) == 2
-other_side = lambda: b.recv(2 << 20, socket.MSG_WAITALL)""",
+vector = ctypes.create_string_buffer(struct.pack("2Q", ctypes.addressof(data), len(data)) * 2)
+headers = ctypes.create_string_buffer(struct.pack("16x2Q32x", ctypes.addressof(vector), 2) * 2)
+call = lambda: libc.sendmmsg(a.fileno(), headers, 2, 0) == 2 and lengths() == (2 << 20, 2 << 20)
+lengths = lambda: struct.unpack_from("56xI60xI", headers)
+other_side = lambda: b.recv(4 << 20, socket.MSG_WAITALL)""",
     "pwritev2": """
 r, w = os.pipe()
 call = lambda: os.pwritev(w, [bytes(1 << 20)], -1, os.RWF_DSYNC) == 1 << 20
@@ -82,11 +89,7 @@ STILL_SHORT = pytest.mark.bug("KN-33", "after a fork: short")
 
 
 @pytest.mark.parametrize(
-    "name",
-    [
-        name if name in ("recvmmsg", "sendmmsg", "pwritev2") else pytest.param(name, marks=STILL_SHORT)
-        for name in HALF_DONE
-    ],
+    "name", [pytest.param(name, marks=STILL_SHORT) if name in ("recvmsg", "vtime") else name for name in HALF_DONE]
 )
 def test_a_call_that_is_half_done_finishes_whole(yard, name):
     program = """
@@ -208,13 +211,13 @@ print(socket.create_connection(("127.0.0.1", 7002)).recv(9).decode())"""
     same_after_a_fork(yard, program, "new")
 
 
-@pytest.mark.bug("UC-4", "after a fork: b'abc' b''")
-def test_a_half_done_receive_leaves_a_reset_for_the_next(yard):
+@pytest.mark.parametrize("last", ["", "def"])
+def test_a_half_done_receive_leaves_a_reset_for_the_next(yard, last):
     program = """
 listener = socket.create_server(("127.0.0.1", 7001))
 client, server = socket.create_connection(("127.0.0.1", 7001)), listener.accept()[0]
 receive = lambda: error_of(lambda: client.recv(100, socket.MSG_WAITALL))
 server.send(b"abc"); threading.Thread(target=lambda: print(receive(), receive())).start(); time.sleep(0.5)
 midway(); time.sleep(0.5)
-server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); server.close()"""
-    same_after_a_fork(yard, program, "b'abc' ECONNRESET")
+server.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); server.send(last); server.close()"""
+    same_after_a_fork(yard, f"last = b'{last}'" + program, f"b'abc{last}' ECONNRESET")

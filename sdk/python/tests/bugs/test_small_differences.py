@@ -27,7 +27,6 @@ os.close(r); midway(); time.sleep(0.5); os.write(w, b"bytes")"""
     same_after_a_fork(yard, program, "bytes")
 
 
-@pytest.mark.bug("UC-4", "after a fork: 'EPIPE'")
 def test_a_half_done_send_leaves_a_reset_for_the_next(yard):
     """It takes two captures, as `same` makes."""
     body = """
