@@ -77,8 +77,7 @@ The twelve changes, a cancellation and GNU `time` were also run by hand on glibc
 ## What is left
 **Constant numbers made a wrong answer of their own,** which an independent tester found with no fork. `find -fstype overlay` matches nothing, and `-printf %F` says `unknown`, as the device is not in `mountinfo`.
 `lsof` and `fuser` miss a process that only maps a file, and `lsof` drops the letter of a lock. On 4cffd5c6 that hit only processes from before a fork.
-A process can agree with the text of `/proc` or with earlier generations, and not with both. We chose the generations, since `fakeroot` and `tar -g` write what they get wrong into their results.
-Showing each family its first mount's numbers would spare the sandboxes that never fork. That needs one more saved field, and has not been built.
+The stub after `open` now [translates that text](bug-fdinfo-numbers.md).
 
 The same tester found that a backtrace taken inside a redirected call, by gdb or a profiler's signal, ends there: stubs have no unwinding tables. That used to need a capture.
 
@@ -87,7 +86,6 @@ We know of no packaged program that meets the other rows. Each keeps its marked 
 | Id | What | Ending, and why |
 |---|---|---|
 | KN-32, KN-15, KN-22 | Code with no stubs sees the kernel's numbers, can get `EINTR` from a first write or an answered call, and `EFAULT` from a priority futex | No cure for generated code: the call must be caught as it is made, which ptrace does in 101 us and seccomp with `EINTR` ([bug-generated-code.md](bug-generated-code.md)). A library that is loaded later could have them, through a stub in the loader's `mmap`; then `import torch` would read all its code first. **This difference now needs no fork.** |
-| KN-30 | The text of `/proc` has other numbers than `stat` | No cure: the kernel writes it, and refuses a mount over `fdinfo`. **For files this now needs no fork:** see above. |
 | KN-19 | `RUSAGE_THREAD`, the clocks of over thirty threads, absolute CPU timers, and a limit on CPU that is set later | No cure: the kernel cannot set a CPU time, and fires timers and limits by its own. Only answers can be corrected, in tables of a bounded size. |
 | KN-21 | `/proc/PID/mem` and core files lack absent pages | No cure: those faults may not wait for a userfaultfd. Bringing in all memory of a process that may dump core would help only if it had set its limit before the fork, and would make every such fork wait for all its pages. |
 | KN-16, UC-2 | A mapping through an older descriptor shows the old bytes | No cure: that is overlayfs, as under Docker. We renew the descriptors that we can reach. One in flight or in a traced process cannot be reached, and overlayfs says nothing when a copy ends. |

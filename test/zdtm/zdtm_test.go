@@ -30,9 +30,6 @@ var static = flag.String("static", "", "the directory test/zdtm/static of CRIU's
 // leastPassing tells a suite that has not really run.
 const leastPassing = 240
 
-// knownWrong compares a file's numbers with those in /proc/self/fdinfo. It is expected to be wrong, if it passes when left alone: KN-30.
-const knownWrong = "file_locks01"
-
 // A move comes between a test's set-up and its check.
 type move struct {
 	name  string
@@ -81,11 +78,6 @@ func TestZDTM(t *testing.T) {
 				count("alone: pass")
 				for _, m := range moves {
 					switch failure, refusal := run(t, cluster, installed, name, commands[name], m); {
-					case failure == "" && name == knownWrong && m.name == "fork":
-						t.Errorf("KN-30: it is not wrong after a fork (%v); if the bug is fixed, remove knownWrong", refusal)
-					case failure != "" && name == knownWrong:
-						t.Logf("KN-30 shows: after %s:\n%s", m.name, failure)
-						count(m.name + ": wrong")
 					case failure != "":
 						t.Errorf("wrong after %s:\n%s", m.name, failure)
 						count(m.name + ": wrong")

@@ -91,6 +91,7 @@ func (c *capture) installStubs() error {
 		}
 	}
 	c.state.Searched = c.sandbox.searched.save()
+	c.state.SmallMinor = c.sandbox.edition() == stubs.Second && !c.sandbox.formerDevice.Load()
 	return nil
 }
 

@@ -18,6 +18,10 @@ var stateVersions = [level.Top + 1]uint32{level.One: 5, level.Two: stateVersion}
 // level.Top. Call it before anything runs or is restored, and with no lower a level than the image was captured at.
 func (s *Sandbox) SetLevel(l level.Level) { s.level = l }
 
+func showsFormerDevice(s *state.State) bool {
+	return s.Version > stateVersions[level.One] && !s.SmallMinor
+}
+
 // CheckReadable returns the *IncompatibleError that Restore would, if this build or this host cannot restore an image rightly.
 func CheckReadable(ctx context.Context, image *Image, reader snapshot.Reader) error {
 	if len(image.State) == 0 {

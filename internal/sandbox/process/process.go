@@ -118,7 +118,9 @@ type Sandbox struct {
 	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
 	disk      *Disk
 	mounted   atomic.Pointer[stubs.Disk] // see mountedDisk
-	searched  searchedFiles
+	// formerDevice is set in a family that began with stubs.FormerDevice.
+	formerDevice atomic.Bool
+	searched     searchedFiles
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
 	planning, preparing, stubbing turn

@@ -130,6 +130,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		return nil, err
 	}
 	s.searched.load(r.state.Searched)
+	s.formerDevice.Store(showsFormerDevice(r.state))
 	steps, err := planTree(r.state.Processes)
 	if err != nil {
 		return nil, corrupt("%v", err)

@@ -50,7 +50,7 @@ func (s *Sandbox) planStart(n *notice, searcher *searcher) (*detour, error) {
 		if err != nil {
 			return nil, err
 		}
-		plan, err := template.Place(c.Start, address, disk, func(parts []stubs.Write) error { return readParts(tid, parts) })
+		plan, err := template.Place(c.Start, address, s.shownDevice(), disk, func(parts []stubs.Write) error { return readParts(tid, parts) })
 		if err != nil {
 			return nil, err
 		}
@@ -68,6 +68,13 @@ func (s *Sandbox) planStart(n *notice, searcher *searcher) (*detour, error) {
 		return nil, errors.New("no room for a detour")
 	}
 	return d, nil
+}
+
+func (s *Sandbox) shownDevice() uint64 {
+	if s.formerDevice.Load() {
+		return stubs.FormerDevice
+	}
+	return stubs.ConstantDevice
 }
 
 // withoutLoader leaves out the file that makes the call if it has loaded a library. It has noted that library's real

@@ -38,8 +38,10 @@ type State struct {
 	FileBlobs uint32 `protobuf:"varint,6,opt,name=file_blobs,json=fileBlobs,proto3" json:"file_blobs,omitempty"`
 	Vdso      *VDSO  `protobuf:"bytes,7,opt,name=vdso,proto3" json:"vdso,omitempty"`
 	// What the processes' memory counted for against the limit. It is 0 unless they may share much since a fork.
-	CountedBytes  uint64          `protobuf:"varint,8,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
-	Searched      []*SearchedFile `protobuf:"bytes,20,rep,name=searched,proto3" json:"searched,omitempty"`
+	CountedBytes uint64          `protobuf:"varint,8,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
+	Searched     []*SearchedFile `protobuf:"bytes,20,rep,name=searched,proto3" json:"searched,omitempty"`
+	// Programs are shown stubs.ConstantDevice. In a state of level 2 without this, they are shown stubs.FormerDevice.
+	SmallMinor    bool `protobuf:"varint,47,opt,name=small_minor,json=smallMinor,proto3" json:"small_minor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *State) GetSearched() []*SearchedFile {
 		return x.Searched
 	}
 	return nil
+}
+
+func (x *State) GetSmallMinor() bool {
+	if x != nil {
+		return x.SmallMinor
+	}
+	return false
 }
 
 // VDSO describes that of the kernel which the state was taken under. Its bytes
@@ -1353,7 +1362,7 @@ var File_internal_sandbox_process_state_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\x1a*internal/sandbox/process/stubs/stubs.proto\"\xe2\x02\n" +
+	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\x1a*internal/sandbox/process/stubs/stubs.proto\"\x83\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12\x19\n" +
@@ -1364,7 +1373,9 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"file_blobs\x18\x06 \x01(\rR\tfileBlobs\x12*\n" +
 	"\x04vdso\x18\a \x01(\v2\x16.forkyard.process.VDSOR\x04vdso\x12#\n" +
 	"\rcounted_bytes\x18\b \x01(\x04R\fcountedBytes\x12:\n" +
-	"\bsearched\x18\x14 \x03(\v2\x1e.forkyard.process.SearchedFileR\bsearched\"\x9f\x01\n" +
+	"\bsearched\x18\x14 \x03(\v2\x1e.forkyard.process.SearchedFileR\bsearched\x12\x1f\n" +
+	"\vsmall_minor\x18/ \x01(\bR\n" +
+	"smallMinor\"\x9f\x01\n" +
 	"\x04VDSO\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12C\n" +
 	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +

@@ -37,7 +37,7 @@ func Header(page *Page, disk Disk, used Used) []byte {
 	// When the newest files have been deleted, their numbers are given to new ones.
 	header = le.AppendUint32(header, min(page.HighestInode, disk.HighestInode))
 	var taken uint32
-	if page.BirthDevice == ConstantDevice && disk.HighestInode != math.MaxUint32 {
+	if page.showsConstants() && disk.HighestInode != math.MaxUint32 {
 		taken = disk.HighestInode
 	}
 	header = slices.Concat(le.AppendUint32(header, taken), used.encode())
@@ -188,7 +188,7 @@ func assemble(site *Site, original uint64, page *Page, address uint64) (*stub, e
 	}
 	var returns []int // where the jumps to the instruction after the call end
 	if Edition(page.Edition) == Second {
-		a.callRoutine(page.Address + routines.dispatch)
+		a.callRoutine(page.Address + page.routines().dispatch)
 		a.emit(0x0f, farIfEqual, 0, 0, 0, 0)
 		returns = append(returns, len(a.code))
 	} else {

@@ -12,9 +12,16 @@ const (
 	Second
 )
 
-// ConstantDevice is the st_dev of the disk for code that had its stubs from the start: 0:524286. Such code is shown the
-// low half of each inode number. The kernel gives mounts the lowest free minor, and a signed int holds it.
-const ConstantDevice = 0x7ff000fe
+// ConstantDevice is the st_dev of the disk for code that had its stubs from the start: 10:254, which no block device has.
+// Such code is shown the low half of each inode number. fuser needs a minor below 256, and text.go a major below 16.
+const ConstantDevice = 0xafe
+
+// FormerDevice, 0:524286, takes its place in the families that began with it.
+const FormerDevice = 0x7ff000fe
+
+func (p *Page) showsConstants() bool {
+	return p.BirthDevice == ConstantDevice || p.BirthDevice == FormerDevice
+}
 
 const memoryPage = 4096
 

@@ -55,7 +55,7 @@ func TestTheStubsOfLevelOneKeepTheirBytes(t *testing.T) {
 // The same holds for level 2: a capture moves threads within the routines, and a restore writes the header before them.
 func TestTheStubsOfLevelTwoKeepTheirBytes(t *testing.T) {
 	used := Used{PID: 7, Descendants: []Descendant{{PID: 9, Child: 10, Times: [2]time.Duration{time.Millisecond, time.Minute}}}}
-	header := Header(&Page{BirthDevice: ConstantDevice, Edition: uint32(Second)}, Disk{Device: 0x20405, HighestInode: 120}, used)
+	header := Header(&Page{BirthDevice: FormerDevice, Edition: uint32(Second)}, Disk{Device: 0x20405, HighestInode: 120}, used)
 	text := fmt.Appendf(nil, "%x %x %x %x", header, routines, Second.size(), leavesNumber)
 	if got, want := fmt.Sprintf("%.8x", sha256.Sum256(text)), "530a2206be14f21c"; got != want {
 		t.Errorf("the header and the routines have the hash %s, not %s", got, want)

@@ -26,7 +26,9 @@ var (
 func mayBlock(number uint32) bool { return slices.Contains(opens, number) || number == unix.SYS_WAIT4 }
 
 // isForSecond leaves out waitid, to which C libraries pass no struct rusage.
-func isForSecond(number uint32) bool { return mayBlock(number) || slices.Contains(changes, number) }
+func isForSecond(number uint32) bool {
+	return mayBlock(number) || slices.Contains(changes, number) || number == unix.SYS_EPOLL_CTL
+}
 
 // sharedRoutines follow the header of each page of the second edition. Their addresses are offsets in it.
 type sharedRoutines struct {
@@ -57,7 +59,9 @@ const (
 func (a *assembler) callRoutine(address uint64) {
 	a.emit(0x48, 0x8d, 0x64, 0x24, 0x80) // lea rsp, [rsp-128]
 	a.emitRelative(address, callOpcode)
-	a.emit(0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0) // lea rsp, [rsp+128]
+	if !a.page.showsConstants() { // see textRoutines
+		a.emit(0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0) // lea rsp, [rsp+128]
+	}
 }
 
 func (a *assembler) dispatchRoutine(sequel uint64) (repeated []extent) {

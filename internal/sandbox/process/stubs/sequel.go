@@ -113,7 +113,7 @@ func (a *assembler) sequelStub(site *Site, original uint64, page *Page) (*stub, 
 	} else {
 		a.emit(le.AppendUint32([]byte{0xb9}, site.Sequel.Number)...) // mov ecx, number
 	}
-	a.callRoutine(page.Address + routines.sequel)
+	a.callRoutine(page.Address + page.routines().sequel)
 	s := &stub{movedCall: a.here()}
 	if err := a.emitCopy(site.Code, original); err != nil {
 		return nil, err

@@ -12,7 +12,7 @@
 //
 // There are two editions (edition.go). The second also repeats the calls that a copy-up has failed with EINTR, and counts
 // a child's earlier time in what a wait reports. A program gets it as it starts, before it has seen any number, and is then
-// shown constant ones, so that all processes of all generations agree.
+// shown constant ones, so that all processes of all generations agree. So does the text of /proc (text.go).
 //
 // Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process, and a Template in one that starts. A restore then writes
 // Header at the start of each Page, and nowhere else but in the vDSO.
@@ -21,7 +21,7 @@
 //
 //   - Code that has run without stubs goes on seeing the numbers that it saw, so a live process and its snapshot agree.
 //   - A stub leaves no register changed but the flags, rcx and r11 (and the unused half of an int). The first edition uses no stack,
-//     and the second at most 208 bytes below the red zone. So it is safe on a goroutine's stack and in a signal handler.
+//     and the second at most 216 bytes below the red zone. So it is safe on a goroutine's stack and in a signal handler.
 //   - The bytes of an edition never change, since saved processes hold them.
 //   - After every step of Redirect the process is fit to run, so a capture may fail at any point.
 //   - No thread is captured between a stat and the end of its translation: it makes the call again instead.

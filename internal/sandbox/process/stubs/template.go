@@ -75,7 +75,7 @@ func (t *Template) add(site *Site, c Code) error {
 		return errors.New("it is not wholly in a private mapping")
 	}
 	for isNew := false; ; isNew = true {
-		page := &Page{Address: modelPages + uint64(len(t.pages)/size*size), Edition: uint32(Second)}
+		page := &Page{Address: modelPages + uint64(len(t.pages)/size*size), BirthDevice: ConstantDevice, Edition: uint32(Second)}
 		address := modelPages + uint64(len(t.pages))
 		if address > page.Address {
 			s, err := assemble(site, modelCode+offset, page, address)
@@ -97,7 +97,7 @@ func (t *Template) add(site *Site, c Code) error {
 		if isNew {
 			return errors.New("its stub is too large")
 		}
-		t.pages = append(append(t.pages, make([]byte, (size-len(t.pages)%size)%size+Second.headerSize())...), routines.code...)
+		t.pages = slices.Concat(t.pages, make([]byte, (size-len(t.pages)%size)%size+Second.headerSize()), routines.code, textRoutines.code)
 	}
 }
 
@@ -108,9 +108,9 @@ func wholePages(pages []byte) uint64 {
 	return (uint64(len(pages)) + Second.size() - 1) / Second.size() * Second.size()
 }
 
-// Place returns what to write for a mapping and pages at those addresses, the pages first. read fills in what the process has.
+// Place returns what to write for a mapping and pages at those addresses that show a device, the pages first. read fills in what the process has.
 // A capture may have given it stubs before it began. Those are passed over, as nothing has seen their answers.
-func (t *Template) Place(code, pages uint64, disk Disk, read func([]Write) error) ([]Write, error) {
+func (t *Template) Place(code, pages, device uint64, disk Disk, read func([]Write) error) ([]Write, error) {
 	shift := int64(pages-code) - (modelPages - modelCode)
 	fits := true
 	add := func(field []byte, shift int64) {
@@ -120,7 +120,7 @@ func (t *Template) Place(code, pages uint64, disk Disk, read func([]Write) error
 	}
 	plan := make([]Write, 1, 1+len(t.spans))
 	plan[0] = Write{pages, bytes.Clone(t.pages)}
-	header := Header(&Page{BirthDevice: ConstantDevice, Edition: uint32(Second)}, disk, Used{})
+	header := Header(&Page{BirthDevice: device, Edition: uint32(Second)}, disk, Used{})
 	for at := 0; at < len(t.pages); at += int(Second.size()) {
 		copy(plan[0].Data[at:], header)
 	}

@@ -8,7 +8,7 @@ import pytest
 
 import forkyard
 
-from .rig import ASK, KEEPER, PYTHON, begin, control, expect, finish, outcome, same_after_a_fork, verdict
+from .rig import ASK, KEEPER, begin, control, expect, finish, outcome, same_after_a_fork, verdict
 
 known = pytest.mark.known
 
@@ -197,14 +197,14 @@ print(look() == before)"""
     same_after_a_fork(yard, program, "True")
 
 
-@pytest.mark.bug("KN-30", "it is there: False")
 def test_fdinfo_names_a_locked_file_as_stat_does(yard):
     program = """f = open("/lock", "w")
 fcntl.flock(f, fcntl.LOCK_EX)
+midway()
 s = os.fstat(f.fileno())
 name = f"{os.major(s.st_dev):02x}:{os.minor(s.st_dev):02x}:{s.st_ino} "
 print(name in open(f"/proc/self/fdinfo/{f.fileno()}").read())"""
-    expect("it is there", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "True")
+    same_after_a_fork(yard, program, "True")
 
 
 @pytest.mark.bug("KN-31", "after a fork: 1 EEXIST")

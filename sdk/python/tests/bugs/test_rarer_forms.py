@@ -309,12 +309,26 @@ os.close(master); return e.poll(0)
     same(yard, body, "[]", rare=True)
 
 
-@pytest.mark.bug("KN-30", "it is there: False")
 def test_the_list_of_locks_names_a_file_as_stat_does(yard):
     program = """fcntl.lockf(f := open("/lock", "w"), fcntl.LOCK_EX)
+midway()
 s = os.fstat(f.fileno())
 print(f"{os.major(s.st_dev):02x}:{os.minor(s.st_dev):02x}:{s.st_ino} " in open("/proc/locks").read())"""
-    expect("it is there", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "True")
+    same_after_a_fork(yard, program, "True")
+
+
+@pytest.mark.bug("KN-30", "it is so: False")
+@pytest.mark.parametrize(
+    "fact",
+    [
+        'f":{os.minor(os.stat(sys.executable).st_dev):02x} " in open("/proc/self/maps").read()',
+        '(locks := open("/proc/locks")) and not f.close() and locks.read() == ""',
+    ],
+    ids=["its own maps", "a list that is read later"],
+)
+def test_the_rest_of_proc_agrees_with_stat(yard, fact):
+    program = f'fcntl.lockf(f := open("/lock", "w"), fcntl.LOCK_EX); print({fact})'
+    expect("it is so", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "True")
 
 
 @pytest.mark.bug("TC-8", "after a fork: SIGXFSZ")

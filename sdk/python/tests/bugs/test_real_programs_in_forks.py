@@ -179,9 +179,48 @@ def test_find_and_tar_know_files_by_the_numbers_that_they_noted(yard):
     same_after_a_fork(yard, shell(f"{before}; {WAIT}; {after}"), "/d/e/f\nd/\nd/e/")
 
 
-@pytest.mark.bug("KN-30", "it printed: unknown")
-def test_find_knows_the_type_of_the_disk(yard):
-    expect("it printed", verdict(yard.create("base").exec, "find /etc/passwd -printf %F"), "overlay")
+def test_find_lsof_and_fuser_match_the_text_of_proc_with_stat(yard):
+    """A process only maps one new file and one of the image, and has a lock on a third."""
+    program = """libc.mmap.argtypes = [ctypes.c_long] * 6
+open("/mapped", "w").write("x")
+for path in "/mapped", "/etc/passwd": libc.mmap(0, 1, 1, 1, fd := os.open(path, 0), 0); os.close(fd)
+fcntl.lockf(f := open("/lock", "w"), fcntl.LOCK_EX)
+midway()"""
+    ask = """find /mapped /etc/passwd -fstype overlay -printf '%F '
+for f in /mapped /etc/passwd; do cat /proc/$(lsof -t $f)/comm; fuser $f 2>&1 >/dev/null; done
+lsof -F l /lock | grep ^l; lslocks -no PATH | grep /"""
+    want = "overlay overlay python3\n/mapped:m\npython3\n/etc/passwd:m\nlW\n/lock"
+    box = yard.create("base")
+    install(box, "/usr/bin/lsof", "/usr/bin/fuser", "/usr/bin/lslocks")
+    begin(box, program)
+    for when in "with no fork", "after a fork", "after another":
+        expect(when, re.sub(": +", ":", verdict(box.exec, ask)), want)
+        (box,) = box.snapshot().fork()
+
+
+def test_maps_differ_from_the_kernels_only_in_the_numbers_of_files(yard):
+    """It reads a long text again and again, so forks come in the middle of translations."""
+    program = """def rows(who): return [(row[:38], row[73:], *row.split()[3:5]) for row in open(f"/proc/{who}/maps")]
+def named(path): return f"{os.major((s := os.stat(path)).st_dev):02x}:{os.minor(s.st_dev):02x}", str(s.st_ino)
+with open("/new", "w") as f: f.write("x")
+numbers = {path + "\\n": named(path) for path in ("/new", "/etc/passwd")}
+libc.mmap.argtypes = [ctypes.c_long] * 6
+for path in 1000 * list(numbers): libc.mmap(0, 1, 1, 2, fd := os.open(path[:-1], 0), 0); os.close(fd)
+want = [(head, path, *numbers[path]) for head, path, *_ in rows("self") if path in numbers]
+open("/ready", "w").close()
+held = os.listdir("/proc/self/fd")
+while not os.path.exists("/go"): assert [row for row in rows(os.getpid()) if row[1] in numbers] == want
+print(len(want), os.listdir("/proc/self/fd") == held)
+print([fcntl.fcntl(libc.open(b"/proc/self/mountinfo", flag), fcntl.F_GETFD) for flag in (0, os.O_CLOEXEC)])
+print(b" 10:254 / / " in os.read(libc.syscall(2, b"/proc/self/mountinfo", 0), 9999))
+signal.signal(signal.SIGXFSZ, signal.SIG_DFL); resource.setrlimit(resource.RLIMIT_FSIZE, (9999, 9999))
+print(len(rows(os.getpid())) > len(want))"""
+    box = yard.create("base")
+    command = begin(box, program)
+    for _ in range(6):
+        parent, (box,) = box, box.snapshot().fork()
+        parent.destroy()
+    expect("it printed", finish(box, command), "2000 True\n[0, 1]\nTrue\nTrue")
 
 
 def test_programs_that_are_captured_as_they_start_agree_on_numbers(yard):
