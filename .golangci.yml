@@ -365,7 +365,7 @@ formatters:
 
 run:
   allow-parallel-runners: true
-  build-tags: [ceph, known, stock]
+  build-tags: [ceph, known, minio, stock]
 
 issues:
   max-same-issues: 0

@@ -23,7 +23,7 @@ TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-no
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm model lint lint-providers generate clean linter venv npm run-deps test-deps
+.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm model lint lint-providers generate clean linter minio venv npm run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -142,6 +142,9 @@ clean:
 
 linter:
 	@scripts/install.sh go $(TOOLS) $(GOLANGCI_LINT)
+
+minio:
+	@scripts/install.sh conda $(CURDIR)/.cache/minio minio minio-server
 
 venv: $(VENV)/ready
 

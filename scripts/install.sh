@@ -3,6 +3,7 @@
 #
 #   install.sh debian PACKAGE...
 #   install.sh go DIR PACKAGE@VERSION...
+#   install.sh conda DIR PROGRAM PACKAGE
 set -euo pipefail
 
 debian() {
@@ -35,8 +36,24 @@ go_tools() {
 	done
 }
 
+# conda makes DIR/bin/PROGRAM: the one on the PATH, or else conda-forge's.
+conda() {
+	local found
+	if [[ -x $1/bin/$2 ]]; then
+		return
+	elif found=$(command -v "$2"); then
+		mkdir -p "$1/bin" && ln -sf "$found" "$1/bin/$2"
+	elif command -v micromamba >/dev/null; then
+		echo "Installing $3" >&2
+		micromamba create -y -q -r "$1-packages" -p "$1" --override-channels -c conda-forge "$3"
+	else
+		echo "Put $2 on the PATH, or micromamba, which can install it." >&2 && exit 1
+	fi
+}
+
 case ${1-} in
+conda) conda "${@:2}" ;;
 debian) debian "${@:2}" ;;
 go) go_tools "${@:2}" ;;
-*) sed -n '2,5p' "$0" >&2 && exit 2 ;;
+*) sed -n '2,6p' "$0" >&2 && exit 2 ;;
 esac

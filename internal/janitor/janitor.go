@@ -78,6 +78,7 @@ type Janitor struct {
 	storeUnchecked atomic.Bool
 	// lifecycleProblem is set while a rule of the bucket can destroy saved state.
 	lifecycleProblem atomic.Pointer[string]
+	purging          choreState
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)
 	// doubt is cache.DoubtFor, but in tests.
@@ -137,6 +138,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("renewing", ledger.RenewInterval, 0, j.renew)
 	every("probing the store", probeInterval, 0, j.probeStore)
 	every("the bucket's rules", lifecycleInterval, 0, j.checkLifecycle)
+	every("the bucket's old versions", purgeInterval, restFactor, j.chore(&j.purging, j.purgeVersions))
 	failover := newFailover(j.ledger, j.members)
 	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
@@ -212,8 +214,10 @@ func (j *Janitor) load() *api.Load {
 	if j.wrongStore.Load() {
 		load.Problems = []string{api.FailureOf(errWrongStore).Message}
 	}
-	if problem := j.lifecycleProblem.Load(); problem != nil {
-		load.Problems = append(load.Problems, *problem)
+	for _, problem := range []*string{j.lifecycleProblem.Load(), j.purging.problem.Load()} {
+		if problem != nil {
+			load.Problems = append(load.Problems, *problem)
+		}
 	}
 	return load
 }

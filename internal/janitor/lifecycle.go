@@ -22,3 +22,13 @@ func (j *Janitor) checkLifecycle(ctx context.Context) error {
 	}
 	return nil // a key that may not read the rules was reported at the start
 }
+
+const (
+	purgeInterval = time.Hour
+	// versionsKept leaves an operator who keeps versions against accidents a day to use them. A lifecycle rule sets any other time.
+	versionsKept = 24 * time.Hour
+)
+
+func (j *Janitor) purgeVersions(ctx context.Context) error {
+	return blob.PurgeVersions(ctx, j.store, versionsKept)
+}

@@ -30,6 +30,7 @@ var steps = []step{
 	{"npm", false, []string{"make", "npm"}},
 	{"frameworks", false, []string{"scripts/test-frameworks.sh", "pinned", "install"}},
 	{"ceph", false, []string{"deploy/ceph.sh", "fetch"}},
+	{"minio", false, []string{"make", "minio"}},
 	{"guest", false, []string{"test/stock/guest.sh", "build"}},
 }
 

@@ -93,6 +93,7 @@ var suites = []*suite{
 	{name: "fixed-frameworks", tier: inCI, lanes: 3, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "known and not bug", venv: harborVenv},
 	{name: "fixed-python", tier: inCI, lanes: 20, cores: 2, needs: append([]string{"released"}, pythonNeeds...), reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
 	{name: "faults", tier: inCI, lanes: 2, cores: 5, needs: []string{"compile", "binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
+	{name: "minio", tier: inCI, lanes: 1, cores: 2, needs: []string{"race", "minio"}, packages: []string{"internal/store/blob"}, constraint: "minio", flags: []string{"-race", "-tags", "minio"}},
 	{name: "stock", tier: inCI, lanes: 1, cores: 8, needs: []string{"guest"}, reads: []string{product, "deploy", "test/stock", "internal/sandbox"}, script: []string{"test/stock/run.sh"}},
 	{name: "demo", tier: inCI, lanes: 1, cores: 2, needs: []string{"binary", "base"}, reads: clusterReads, script: []string{"make", "demo"}},
 

@@ -95,6 +95,14 @@ func conform(t *testing.T, whole Store) {
 		if err := s.List(ctx, "", func(Info) error { return stop }); !errors.Is(err, stop) {
 			t.Errorf("a failing callback: %v", err)
 		}
+		doomed := []string{"many/never"}
+		for i := range count - 1 {
+			doomed = append(doomed, fmt.Sprintf("many/%04d", i))
+		}
+		check(t, DeleteAll(ctx, s, doomed))
+		if left := names(t, s, "many/"); len(left) != 1 {
+			t.Errorf("%d objects are left, and not one", len(left))
+		}
 	})
 	t.Run("refusals", func(t *testing.T) {
 		for _, name := range []string{"", "../x", "/x", "a//b", ".partial/x"} {

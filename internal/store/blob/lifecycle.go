@@ -22,35 +22,46 @@ var instantClasses = []string{"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "INTE
 // CheckLifecycle returns ErrLifecycle if a rule of the store's bucket can delete or archive the store's objects.
 // Any other error says that the rules could not be read.
 func CheckLifecycle(ctx context.Context, store Store) error {
-	prefix := ""
-	if p, ok := store.(prefixed); ok {
-		store, prefix = p.store, p.prefix
-	}
-	s, ok := store.(*s3Store)
-	if !ok {
+	s, prefix := bucketOf(store)
+	if s == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
-	defer cancel()
-	config, err := call(ctx, s.endpoints, s.other, 0, func(ctx context.Context, c *minio.Core) (*lifecycle.Configuration, error) {
-		config, err := c.GetBucketLifecycle(ctx, s.bucket)
-		if code := errorCode(err); code == "NoSuchLifecycleConfiguration" || code == minio.NotImplemented {
-			return &lifecycle.Configuration{}, nil
-		}
-		if errors.As(err, new(xml.UnmarshalError)) { // some other document, which another try would bring again
-			err = fmt.Errorf("%w: %w", errRejected, err)
-		}
-		return config, err
-	})
+	rules, err := s.rules(ctx)
 	if err != nil {
-		return fmt.Errorf("cannot read the lifecycle rules of bucket %s: %w", s.bucket, err)
+		return err
 	}
-	for _, rule := range config.Rules {
+	for _, rule := range rules {
 		if harm := harmOf(rule); harm != "" && covers(rule, prefix) {
 			return fmt.Errorf("%w: rule %q of %s %s; remove it, or give it a prefix outside %q", ErrLifecycle, rule.ID, s.bucket, harm, prefix)
 		}
 	}
 	return nil
+}
+
+func (s *s3Store) rules(ctx context.Context) ([]lifecycle.Rule, error) {
+	config, err := readSetting(ctx, s, func(ctx context.Context, c *minio.Core) (*lifecycle.Configuration, error) {
+		return c.GetBucketLifecycle(ctx, s.bucket)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the lifecycle rules of bucket %s: %w", s.bucket, err)
+	}
+	return cmp.Or(config, &lifecycle.Configuration{}).Rules, nil
+}
+
+// readSetting returns zero for one that the bucket does not have.
+func readSetting[T any](ctx context.Context, s *s3Store, read func(context.Context, *minio.Core) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	defer cancel()
+	return call(ctx, s.endpoints, s.other, 0, func(ctx context.Context, c *minio.Core) (none T, _ error) {
+		setting, err := read(ctx, c)
+		if code := errorCode(err); code == "NoSuchLifecycleConfiguration" || code == minio.NotImplemented {
+			return none, nil
+		}
+		if errors.As(err, new(xml.UnmarshalError)) { // some other document, which another try would bring again
+			err = fmt.Errorf("%w: %w", errRejected, err)
+		}
+		return setting, err
+	})
 }
 
 // harmOf says what a rule does to current objects, if that loses them. Old versions are of objects that we have deleted.

@@ -16,7 +16,7 @@ const ProbeTimeout = 10 * time.Second
 
 // Probe returns nil if the store answers. It asks for an object that never exists.
 func Probe(ctx context.Context, store Store) error {
-	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, unthrottledKey{}, true), ProbeTimeout) // a long queue is no outage
 	defer cancel()
 	if _, err := store.Get(ctx, "probe", 0, 1); !errors.Is(err, ErrNotFound) {
 		return err

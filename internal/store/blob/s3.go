@@ -7,8 +7,6 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/tls"
-	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -17,10 +15,12 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
@@ -37,6 +37,11 @@ type s3Store struct {
 	endpoints    *endpoints
 	reads, other *pace
 	window       sendWindow
+	// long is for tries that do much at once, which are never hedged.
+	long                *pace
+	isExpress, isGoogle bool
+	// wantsChecksum says that the store's ETags are no MD5s, as under SSE-KMS. refusesChecksum says that it takes no other.
+	wantsChecksum, refusesChecksum atomic.Bool
 }
 
 type s3Config struct {
@@ -72,7 +77,7 @@ func parseS3(rest string) (s3Config, error) {
 	hosts, bucket, _ := strings.Cut(rest, "/")
 	cfg.hosts, cfg.bucket = strings.Split(hosts, ","), strings.TrimSuffix(bucket, "/")
 	query, err := url.ParseQuery(rawQuery)
-	cfg.region = cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1")
+	cfg.region = cmp.Or(query.Get("region"), s3utils.GetRegionFromURL(url.URL{Host: cfg.hosts[0]}), os.Getenv("AWS_REGION"), "us-east-1")
 	tls := cmp.Or(query.Get("tls"), "1")
 	cfg.tls = tls == "1"
 	if cfg.source = query.Get("credentials"); cfg.source != "" && cfg.key != nil {
@@ -104,7 +109,8 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 	}
 	s := &s3Store{
 		bucket: cfg.bucket, endpoints: &endpoints{}, window: sendWindow{size: firstWindow},
-		reads: newReadPace(), other: newPace(200 * time.Millisecond),
+		reads: newReadPace(), other: newPace(200 * time.Millisecond), long: newPace(time.Hour),
+		isExpress: s3utils.IsS3ExpressBucket(cfg.bucket), isGoogle: s3utils.IsGoogleEndpoint(url.URL{Host: cfg.hosts[0]}),
 	}
 	for _, host := range cfg.hosts {
 		client, err := minio.NewCore(host, &minio.Options{
@@ -187,43 +193,6 @@ func isAboutObject(err error) bool {
 	return errors.Is(err, errRejected) || errorCode(err) == minio.NoSuchKey
 }
 
-func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
-	if err := checkCall(ctx, name); err != nil {
-		return err
-	}
-	// MD5 is the one check that every S3 makes before it acknowledges.
-	sum := md5.Sum(data)
-	digest := base64.StdEncoding.EncodeToString(sum[:])
-	ctx, leave, err := s.window.enter(ctx, int64(len(data)))
-	if err != nil {
-		return describe("put", name, err)
-	}
-	defer leave()
-	_, err = call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (minio.UploadInfo, error) {
-		body := &watchedReader{ctx: ctx, body: bytes.NewReader(data)}
-		info, err := c.PutObject(ctx, s.bucket, name, body, int64(len(data)), digest, "",
-			minio.PutObjectOptions{DisableContentSha256: true})
-		// A proxy's own page may have the status 200 too, and even an ETag. An encrypted object's is not its MD5.
-		if err != nil || strings.EqualFold(info.ETag, hex.EncodeToString(sum[:])) {
-			return info, err
-		}
-		return info, s.confirm(ctx, c, name, data)
-	})
-	return describe("put", name, err)
-}
-
-// confirm reads an object back. Its error is never final, as the write is to be tried again.
-func (s *s3Store) confirm(ctx context.Context, c *minio.Core, name string, data []byte) error {
-	got, _, err := s.read(ctx, c, name, 0, int64(len(data))+1)
-	if err != nil {
-		return fmt.Errorf("the write was acknowledged, and reading it back gave: %s", err.Error())
-	}
-	if !bytes.Equal(got, data) {
-		return errors.New("the write was acknowledged, and other bytes were read back")
-	}
-	return nil
-}
-
 func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, error) {
 	if err := errors.Join(checkCall(ctx, name), checkRange(off, n)); err != nil {
 		return nil, err
@@ -283,6 +252,9 @@ func isWholeRange(contentRange string, length, off, n int64) bool {
 }
 
 func (s *s3Store) List(ctx context.Context, prefix string, fn func(Info) error) error {
+	if s.isExpress {
+		return s.listExpress(ctx, prefix, fn)
+	}
 	for after := ""; ; {
 		opts := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, StartAfter: after, MaxKeys: listPage}
 		page, err := call(ctx, s.endpoints, s.other, 1<<20, func(ctx context.Context, c *minio.Core) ([]Info, error) {
@@ -291,7 +263,7 @@ func (s *s3Store) List(ctx context.Context, prefix string, fn func(Info) error) 
 				if o.Err != nil {
 					return nil, o.Err
 				}
-				if page = append(page, Info{Name: o.Key, Size: o.Size, Modified: o.LastModified}); len(page) == listPage {
+				if page = append(page, infoOf(o)); len(page) == listPage {
 					break
 				}
 			}
@@ -334,17 +306,8 @@ func (c checkListings) RoundTrip(req *http.Request) (*http.Response, error) {
 	return res, nil
 }
 
-func (s *s3Store) Delete(ctx context.Context, name string) error {
-	if err := checkCall(ctx, name); err != nil {
-		return err
-	}
-	_, err := call(ctx, s.endpoints, s.other, 0, func(ctx context.Context, c *minio.Core) (struct{}, error) {
-		return struct{}{}, c.RemoveObject(ctx, s.bucket, name, minio.RemoveObjectOptions{})
-	})
-	if errorCode(err) == minio.NoSuchKey {
-		return nil
-	}
-	return describe("delete", name, err)
+func infoOf(o minio.ObjectInfo) Info {
+	return Info{Name: o.Key, Size: o.Size, Modified: o.LastModified}
 }
 
 func describe(verb, name string, err error) error {

@@ -110,7 +110,8 @@ func (es *endpoints) search(tried map[*endpoint]time.Time, refused map[*endpoint
 type pace struct {
 	floor time.Duration // nothing sooner is late
 	// reads says that a program waits for each request, and that one which is lost leaves the store no work.
-	reads bool
+	reads    bool
+	throttle throttle
 
 	mu     sync.Mutex
 	mean   time.Duration
@@ -217,6 +218,11 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			if len(running) > 1 {
 				continue
 			}
+			if queue := p.throttle.current(); queue != nil && len(running) == 0 && ctx.Value(unthrottledKey{}) == nil { // hedges have their own bound
+				if queue.await(ctx, !IsOptional(ctx) && (p.reads || size < leastWindowed)); ctx.Err() != nil {
+					continue
+				}
+			}
 			// A read that is both silent and late has probably been lost, and does not wait for a hedge to be earned.
 			a, late := &attempt{began: time.Now()}, p.late()*units
 			var beside *attempt
@@ -260,6 +266,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 
 		case a := <-ended:
 			delete(running, a)
+			p.throttle.note(a.began, a.err)
 			if a.err == nil {
 				for e := range refused {
 					es.judge(e, false)

@@ -1,0 +1,77 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
+	if err := checkCall(ctx, name); err != nil {
+		return err
+	}
+	// MD5 is the one check that every S3 but Express makes before it acknowledges.
+	sum := md5.Sum(data)
+	ctx, leave, err := s.window.enter(ctx, int64(len(data)))
+	if err != nil {
+		return describe("put", name, err)
+	}
+	defer leave()
+	put := func(withChecksum bool) error {
+		_, err := call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (struct{}, error) {
+			return struct{}{}, s.tryPut(ctx, c, name, data, sum[:], withChecksum)
+		})
+		return err
+	}
+	onTrial := s.wantsChecksum.Load() && !s.refusesChecksum.Load() && !s.isExpress
+	if err = put(onTrial || s.isExpress); onTrial && isFinal(err) {
+		if err = put(false); err == nil {
+			s.refusesChecksum.Store(true)
+		}
+	}
+	return describe("put", name, err)
+}
+
+// tryPut succeeds only on proof that the store has the bytes. A proxy's own page may have the status 200 too, and even an ETag.
+func (s *s3Store) tryPut(ctx context.Context, c *minio.Core, name string, data, sum []byte, withChecksum bool) error {
+	opts := minio.PutObjectOptions{DisableContentSha256: true}
+	var digest, checksum string
+	if !s.isExpress {
+		digest = base64.StdEncoding.EncodeToString(sum)
+	}
+	if withChecksum {
+		checksum = minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()
+		opts.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): checksum}
+	}
+	info, err := c.PutObject(ctx, s.bucket, name, &watchedReader{ctx: ctx, body: bytes.NewReader(data)}, int64(len(data)), digest, "", opts)
+	if withChecksum && minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+		return fmt.Errorf("%w: %w", errRejected, err)
+	}
+	if err != nil || strings.EqualFold(info.ETag, hex.EncodeToString(sum)) || withChecksum && info.ChecksumCRC32C == checksum {
+		return err
+	}
+	if err = s.confirm(ctx, c, name, data); err == nil {
+		s.wantsChecksum.Store(true)
+	}
+	return err
+}
+
+// confirm reads an object back. Its error is never final, as the write is to be tried again.
+func (s *s3Store) confirm(ctx context.Context, c *minio.Core, name string, data []byte) error {
+	got, _, err := s.read(ctx, c, name, 0, int64(len(data))+1)
+	if err != nil {
+		return fmt.Errorf("the write was acknowledged, and reading it back gave: %s", err.Error())
+	}
+	if !bytes.Equal(got, data) {
+		return errors.New("the write was acknowledged, and other bytes were read back")
+	}
+	return nil
+}
