@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -74,6 +72,7 @@ func machineThreads() uint64 {
 type roleFlags struct {
 	listen, keyDir string
 	etcd           []string
+	etcdAccess     etcdFlags
 	insecure       bool
 	logLevel       string
 	logJSON        bool
@@ -87,6 +86,7 @@ func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
 	flags.StringVar(&f.listen, "listen", listen, "the address to listen on")
 	flags.StringVar(&f.advertise, "advertise", "", "the address at which others reach it (default: from --listen and the machine's name)")
 	flags.StringSliceVar(&f.etcd, "etcd", []string{"127.0.0.1:2379"}, "etcd's URLs; with --keys they use TLS unless they start with http://")
+	f.etcdAccess.add(flags)
 	// Off, so that one machine needs no setup; a role then listens on loopback only. It gains mutual TLS and API keys, whose cost was not
 	// measured. Set it for any cluster of several machines. See journal/keys.md.
 	flags.StringVar(&f.keyDir, "keys", "", "this machine's directory from 'forkyard keygen issue'")
@@ -115,6 +115,9 @@ func (f *roleFlags) command(role, short string, run func(context.Context, *wire.
 		Use: role, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := f.startLogging(); err != nil {
+				return err
+			}
+			if err := f.etcdAccess.load(); err != nil {
 				return err
 			}
 			dumpGoroutinesOn(unix.SIGUSR1)
@@ -224,49 +227,6 @@ func (f *roleFlags) ownIPs(listening net.Addr) (ips []string, err error) {
 // sayIfSlow explains a role's silence: it waits for a service for as long as that takes.
 func sayIfSlow(service string) (done func() bool) {
 	return time.AfterFunc(5*time.Second, func() { slog.Warn("still waiting for " + service + "; check its address") }).Stop
-}
-
-func (f *roleFlags) openLedger(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, error) {
-	defer sayIfSlow("etcd")()
-	// gRPC takes a refused handshake for an outage, and would try for ever without saying why.
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	go func() {
-		if err := f.etcdMisconfigured(ctx, keys); err != nil {
-			fail(err)
-		}
-	}()
-	records, err := ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: keys.ToEtcd()})
-	if err != nil && ctx.Err() != nil {
-		return nil, context.Cause(ctx)
-	}
-	return records, err
-}
-
-// etcdMisconfigured returns an error once every member of etcd fails its handshake for a reason that waiting will not cure.
-// It returns nil when ctx ends, and so makes no connection if etcd answers promptly.
-func (f *roleFlags) etcdMisconfigured(ctx context.Context, keys *wire.Keys) error {
-	config := cmp.Or(keys.ToEtcd(), &tls.Config{MinVersion: tls.VersionTLS12})
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(time.Second):
-		}
-		var errs []error
-		for _, endpoint := range f.etcd {
-			address, secure := strings.CutPrefix(strings.TrimSuffix(endpoint, "/"), "https://")
-			if !secure && (keys == nil || strings.HasPrefix(address, "http://")) {
-				return nil
-			}
-			if err := wire.TryHandshake(ctx, address, config); err != nil {
-				errs = append(errs, fmt.Errorf("etcd at %s: %w", address, err))
-			}
-		}
-		if len(errs) == len(f.etcd) {
-			return fmt.Errorf("%w; check --etcd and --keys", errors.Join(errs...))
-		}
-	}
 }
 
 func (f *roleFlags) checkMember() error {

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -29,12 +31,15 @@ func pullCommand() *cobra.Command {
 	return define(cmd, func(ctx context.Context, s *session, references []string) error {
 		if file != "" {
 			text, err := os.ReadFile(file)
+			if err == nil {
+				text, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), text)
+			}
 			if err != nil {
 				return err
 			}
-			for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
+			for line := range strings.Lines(string(text)) {
 				line, _, _ = strings.Cut(line, "#")
-				references = append(references, strings.Fields(strings.ToValidUTF8(line, "?"))...)
+				references = append(references, strings.Fields(line)...)
 			}
 		} else if len(references) == 0 {
 			return api.Errorf(api.Invalid, "name the images to pull, or give --file")

@@ -9,6 +9,8 @@ import (
 	"github.com/docker/cli/cli/config/configfile"
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 func (r Registries) keychain() (authn.Keychain, error) {
@@ -19,7 +21,7 @@ func (r Registries) keychain() (authn.Keychain, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--registry-logins: %w", err)
 	}
-	file, err := config.LoadFromReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
+	file, err := config.LoadFromReader(transform.NewReader(bytes.NewReader(text), unicode.BOMOverride(unicode.UTF8.NewDecoder())))
 	if err != nil { // it may quote a password
 		return nil, fmt.Errorf("--registry-logins: %s is not like the config.json that `docker login` writes", r.Logins)
 	}

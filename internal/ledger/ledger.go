@@ -35,6 +35,8 @@ import (
 type Config struct {
 	Endpoints []string
 	TLS       *tls.Config
+	// Login may be empty.
+	Login kv.Login
 }
 
 // Ledger is a connection to one cluster's records. It is safe for concurrent use.
@@ -64,9 +66,16 @@ type Ledger struct {
 
 // Open waits until etcd answers. In an empty one it starts a new cluster, at the top level.
 func Open(ctx context.Context, config Config) (*Ledger, error) {
-	store, err := kv.Dial(config.Endpoints, config.TLS)
+	var options []kv.Option
+	if config.Login.User != "" {
+		options = append(options, config.Login.Option())
+	}
+	store, err := kv.Dial(config.Endpoints, config.TLS, options...)
 	if err != nil {
 		return nil, err
+	}
+	if err := checkFitness(ctx, store); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	return OpenStore(ctx, store)
 }

@@ -38,7 +38,7 @@ const slow = 900 * time.Millisecond
 
 // Dial returns a Store on the etcd cluster at endpoints, which are URLs or
 // host:port. It connects in the background.
-func Dial(endpoints []string, config *tls.Config) (Store, error) {
+func Dial(endpoints []string, config *tls.Config, more ...Option) (Store, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("no etcd endpoints")
 	}
@@ -51,7 +51,11 @@ func Dial(endpoints []string, config *tls.Config) (Store, error) {
 		if secure {
 			transport = credentials.NewTLS(config)
 		}
-		conn, err := grpc.NewClient("passthrough:///"+address,
+		var options []grpc.DialOption
+		for _, option := range more {
+			options = append(options, option())
+		}
+		conn, err := grpc.NewClient("passthrough:///"+address, append(options,
 			grpc.WithTransportCredentials(transport),
 			grpc.WithNoProxy(),
 			// Hosts must be heard again soon after an outage, however long it was.
@@ -60,7 +64,7 @@ func Dial(endpoints []string, config *tls.Config) (Store, error) {
 				MinConnectTimeout: 2 * time.Second,
 			}),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("etcd endpoint %s: %w", endpoint, err), e.Close())
 		}
@@ -84,6 +88,9 @@ func (e *etcd) try(ctx context.Context, call func(context.Context, *grpc.ClientC
 	moveOn := func() { e.current.CompareAndSwap(i, (i+1)%uint32(len(e.conns))) }
 	defer time.AfterFunc(slow, moveOn).Stop()
 	err := call(ctx, e.conns[i])
+	if isDenial(err) {
+		return fmt.Errorf("%w: %s", ErrDenied, rpctypes.ErrorDesc(err))
+	}
 	switch status.Code(err) {
 	case codes.OK:
 		return nil
@@ -110,7 +117,7 @@ func (e *etcd) Space(ctx context.Context) (space Space, err error) {
 		res, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
 		if err == nil {
 			spent := slices.ContainsFunc(res.Errors, func(alarm string) bool { return strings.Contains(alarm, pb.AlarmType_NOSPACE.String()) })
-			space = Space{Used: res.DbSizeInUse, Quota: res.DbSizeQuota, Spent: spent}
+			space = Space{Used: res.DbSizeInUse, Quota: res.DbSizeQuota, Spent: spent, Version: res.Version}
 			if space.Quota == 0 {
 				space.Quota = e.quotas[conn].get(ctx)
 			}

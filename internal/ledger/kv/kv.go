@@ -26,6 +26,8 @@ type Space struct {
 	Used, Quota int64
 	// Spent says that the quota has been reached, and that every write fails until an operator clears the alarm.
 	Spent bool
+	// Version is that of the member that has answered.
+	Version string
 }
 
 var (

@@ -181,7 +181,7 @@ def test_prefetch_goes_on_past_a_failure(registry):
 def test_the_command_line_pulls_a_list(registry, logins, tmp_path):
     references = [registry.push(f"listed{i}", layer(own=b"listed%d" % i)) for i in range(3)]
     logins.write_text("{}")
-    (tmp_path / "list").write_text("\r\n".join([references[1], "# tasks", "", references[2]]), encoding="utf-8-sig")
+    (tmp_path / "list").write_text("\r\n".join([references[1], "# tasks", "", references[2]]), encoding="utf-16")
     argv = [BINARY, "image", "pull", references[0], f"{registry.address}/typo", "-f", tmp_path / "list", "-u", "robot"]
     done = subprocess.run(argv, input="sesame\n", capture_output=True, text=True)
     assert sorted(done.stdout.split()) == references

@@ -1,0 +1,109 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+)
+
+// ErrDenied means that etcd does not let this user make the request. An operator can cure that, so it counts as an outage.
+var ErrDenied = errors.New("etcd denies it")
+
+// A Login is an etcd user's. The file is read whenever etcd asks for the password, so that can be changed while a role runs.
+type Login struct{ User, PasswordFile string }
+
+// loginRest follows a refused password, as checking one costs etcd a tenth of a second.
+const loginRest = time.Second
+
+// Option returns what Dial needs to log in.
+func (l Login) Option() Option {
+	return func() grpc.DialOption {
+		s := &session{Login: l, turn: make(chan struct{}, 1)}
+		return grpc.WithUnaryInterceptor(s.intercept)
+	}
+}
+
+// An Option is asked once for each member.
+type Option func() grpc.DialOption
+
+// A session is a login at one member.
+type session struct {
+	Login
+	// Whoever has sent to turn may use the rest.
+	turn      chan struct{}
+	token     string
+	refusal   error
+	refusedAt time.Time
+	// logins counts the answers that gave a token, or said that none is needed.
+	logins int
+}
+
+func (s *session) intercept(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	if method == pb.Auth_Authenticate_FullMethodName {
+		return invoke(ctx, method, req, reply, conn, opts...)
+	}
+	for stale := 0; ; {
+		token, login, err := s.tokenAfter(ctx, conn, stale)
+		if err != nil {
+			return err
+		}
+		signed := ctx
+		if token != "" {
+			signed = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
+		}
+		if err = invoke(signed, method, req, reply, conn, opts...); stale > 0 || !wantsLogin(err) {
+			return err
+		}
+		stale = login
+	}
+}
+
+// tokenAfter returns the token of a later login than stale, and that login's number.
+func (s *session) tokenAfter(ctx context.Context, conn *grpc.ClientConn, stale int) (string, int, error) {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return "", 0, ctx.Err()
+	}
+	if s.logins > stale {
+		return s.token, s.logins, nil
+	} else if time.Since(s.refusedAt) < loginRest {
+		return "", 0, s.refusal
+	}
+	password, err := os.ReadFile(s.PasswordFile)
+	if err != nil {
+		return "", 0, fmt.Errorf("%w, for want of a password: %w", ErrDenied, err)
+	}
+	res, err := pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: s.User, Password: strings.TrimRight(string(password), "\r\n")})
+	if isDenial(err) {
+		s.refusal, s.refusedAt = err, time.Now()
+	}
+	if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
+		return "", 0, err
+	}
+	s.token = res.GetToken()
+	s.logins++
+	return s.token, s.logins, nil
+}
+
+func isOneOf(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+func wantsLogin(err error) bool {
+	return isOneOf(err, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCUserEmpty)
+}
+
+func isDenial(err error) bool {
+	return wantsLogin(err) || isOneOf(err, rpctypes.ErrGRPCAuthFailed, rpctypes.ErrGRPCPermissionDenied)
+}
