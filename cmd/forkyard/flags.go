@@ -80,6 +80,8 @@ type roleFlags struct {
 	advertise      string
 	// Gateways have none of these.
 	name, store string
+	// Only hosts have this.
+	join string
 }
 
 func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
@@ -121,14 +123,9 @@ func (f *roleFlags) command(role, short string, run func(context.Context, *wire.
 				return err
 			}
 			dumpGoroutinesOn(unix.SIGUSR1)
-			var keys *wire.Keys
-			if f.keyDir != "" {
-				if keys, err = wire.Load(f.keyDir); err != nil {
-					return err
-				}
-				if err := keys.Check(wire.Role(role)); err != nil {
-					return fmt.Errorf("--keys %s: %w", f.keyDir, err)
-				}
+			keys, err := f.loadKeys(cmd.Flags(), wire.Role(role))
+			if err != nil {
+				return err
 			}
 			ctx, stop := outliveTerminal(cmd.Context())
 			defer stop()
@@ -190,7 +187,7 @@ func (f *roleFlags) listener() (*net.TCPListener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.keyDir == "" && !f.insecure && !wire.IsLoopback(listener) {
+	if f.keyDir == "" && f.join == "" && !f.insecure && !wire.IsLoopback(listener) {
 		err := fmt.Errorf("%s can be reached from other machines: give --keys (see `forkyard keygen`), or --insecure", f.listen)
 		return nil, errors.Join(err, listener.Close())
 	}

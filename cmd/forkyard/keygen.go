@@ -29,7 +29,7 @@ Clients need a line of %[2]s as FORKYARD_API_KEY, and %[3]s as FORKYARD_CA.
 `, args[0], wire.APIKeyFile, wire.CAFile)
 		return nil
 	}
-	cmd.AddCommand(issueCommand(), apiKeyCommand(), rotateCommand())
+	cmd.AddCommand(issueCommand(), tokenCommand(), apiKeyCommand(), rotateCommand())
 	return cmd
 }
 

@@ -170,6 +170,7 @@ func hostCommand() *cobra.Command {
 	})
 	flags := cmd.Flags()
 	f.addMember(flags, "127.0.0.1:7781")
+	flags.StringVar(&f.join, "join", "", "a token from 'forkyard keygen token', in place of --keys, --etcd and --store; the host then listens on every address (default $FORKYARD_JOIN)")
 	flags.StringVar(&f.dir, "dir", "/var/lib/forkyard", "its caches and parked sandboxes; nothing there needs to outlive it")
 	flags.Var(&f.memory, "memory", "the most that it may use in all (default: 15/16 of the machine's, or of its cgroup's limit); below 1GiB, sandboxes get half and its own processes 512MiB")
 	flags.Var(&f.cache, "cache", "the most that cached chunks may take of the disk")

@@ -59,17 +59,16 @@ type Keys struct {
 
 // Load reads a key directory. Only gateways need its API keys.
 func Load(dir string) (*Keys, error) {
-	cert, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("%w (`forkyard keygen` makes the keys)", err)
+	var files [3][]byte
+	for i, name := range []string{CertFile, KeyFile, CAFile} {
+		var err error
+		if files[i], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return nil, fmt.Errorf("%w (`forkyard keygen` makes the keys)", err)
+		}
 	}
-	ca, err := os.ReadFile(filepath.Join(dir, CAFile))
+	keys, err := ParseKeys(files[2], files[0], files[1])
 	if err != nil {
-		return nil, err
-	}
-	keys := &Keys{cert: cert, roots: x509.NewCertPool()}
-	if !keys.roots.AppendCertsFromPEM(ca) {
-		return nil, fmt.Errorf("%s holds no certificate", filepath.Join(dir, CAFile))
+		return nil, fmt.Errorf("%s: %w (`forkyard keygen` makes the keys)", dir, err)
 	}
 	lines, err := os.ReadFile(filepath.Join(dir, APIKeyFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -77,6 +76,19 @@ func Load(dir string) (*Keys, error) {
 	}
 	if keys.APIKeys, err = parseAPIKeys(lines); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, APIKeyFile), err)
+	}
+	return keys, nil
+}
+
+// ParseKeys takes the contents of a key directory's files, but for its API keys.
+func ParseKeys(ca, cert, key []byte) (*Keys, error) {
+	pair, err := tls.X509KeyPair(cert, key)
+	if err != nil {
+		return nil, err
+	}
+	keys := &Keys{cert: pair, roots: x509.NewCertPool()}
+	if !keys.roots.AppendCertsFromPEM(ca) {
+		return nil, fmt.Errorf("%s holds no certificate", CAFile)
 	}
 	return keys, nil
 }
