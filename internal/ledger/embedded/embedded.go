@@ -58,6 +58,9 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	c.ListenPeerUrls = nil
 	c.EnableGRPCGateway = false
 	c.UnsafeNoFsync = config.NoSync
+	if config.NoSync {
+		c.BcryptCost = 4 // the usual takes over a second under the race detector
+	}
 	c.QuotaBackendBytes = 8 << 30
 	// A lone member has nobody to wait for before it elects itself.
 	c.TickMs, c.ElectionMs = 20, 200

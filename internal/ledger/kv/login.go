@@ -1,12 +1,14 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -24,10 +26,12 @@ type Login struct{ User, PasswordFile string }
 // loginRest follows a refused password, as checking one costs etcd a tenth of a second.
 const loginRest = time.Second
 
+const loginTimeout = time.Minute
+
 // Option returns what Dial needs to log in.
 func (l Login) Option() Option {
 	return func() grpc.DialOption {
-		s := &session{Login: l, turn: make(chan struct{}, 1)}
+		s := &session{Login: l}
 		return grpc.WithUnaryInterceptor(s.intercept)
 	}
 }
@@ -38,10 +42,10 @@ type Option func() grpc.DialOption
 // A session is a login at one member.
 type session struct {
 	Login
-	// Whoever has sent to turn may use the rest.
-	turn      chan struct{}
+	mu        sync.Mutex
+	pending   chan struct{} // closed at the end of the login under way, if any
 	token     string
-	refusal   error
+	failure   error
 	refusedAt time.Time
 	// logins counts the answers that gave a token, or said that none is needed.
 	logins int
@@ -69,31 +73,47 @@ func (s *session) intercept(ctx context.Context, method string, req, reply any, 
 
 // tokenAfter returns the token of a later login than stale, and that login's number.
 func (s *session) tokenAfter(ctx context.Context, conn *grpc.ClientConn, stale int) (string, int, error) {
-	select {
-	case s.turn <- struct{}{}:
-		defer func() { <-s.turn }()
-	case <-ctx.Done():
-		return "", 0, ctx.Err()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.logins <= stale && time.Since(s.refusedAt) >= loginRest {
+		if s.pending == nil {
+			s.pending = make(chan struct{})
+			go s.logIn(context.WithoutCancel(ctx), conn)
+		}
+		pending := s.pending
+		s.mu.Unlock()
+		select {
+		case <-pending:
+		case <-ctx.Done():
+		}
+		s.mu.Lock()
 	}
 	if s.logins > stale {
 		return s.token, s.logins, nil
-	} else if time.Since(s.refusedAt) < loginRest {
-		return "", 0, s.refusal
 	}
+	return "", 0, cmp.Or(ctx.Err(), s.failure)
+}
+
+// logIn outlasts the try that has asked for it. When all hosts log in at once, each would otherwise give up and add to the queue.
+func (s *session) logIn(ctx context.Context, conn *grpc.ClientConn) {
+	ctx, cancel := context.WithTimeout(ctx, loginTimeout)
+	defer cancel()
+	var res *pb.AuthenticateResponse
 	password, err := os.ReadFile(s.PasswordFile)
 	if err != nil {
-		return "", 0, fmt.Errorf("%w, for want of a password: %w", ErrDenied, err)
+		err = fmt.Errorf("%w, for want of a password: %w", ErrDenied, err)
+	} else {
+		res, err = pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: s.User, Password: strings.TrimRight(string(password), "\r\n")})
 	}
-	res, err := pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: s.User, Password: strings.TrimRight(string(password), "\r\n")})
-	if isDenial(err) {
-		s.refusal, s.refusedAt = err, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil || errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
+		s.token, s.logins = res.GetToken(), s.logins+1
+	} else if s.failure = err; isDenial(err) {
+		s.refusedAt = time.Now()
 	}
-	if err != nil && !errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
-		return "", 0, err
-	}
-	s.token = res.GetToken()
-	s.logins++
-	return s.token, s.logins, nil
+	close(s.pending)
+	s.pending = nil
 }
 
 func isOneOf(err error, kinds ...error) bool {
