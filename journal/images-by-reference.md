@@ -26,5 +26,8 @@ A cut download failed its import, and there was no login for one call, and no mi
 
 The store grew by under 14 MiB, for 12 MiB of random bytes. Killing the gateway that pulls cost 20 s: its two turns lapse one after the other.
 
+One run under faults, on three busy cores: a prefetch of 1,000 images on four bases of 2 MiB, through three gateways. One gateway was killed at the 300th, and a host's daemon at the 600th.
+It took 38 s. Each base was fetched once and the top layers 1,008 times, the store grew by 8.6 MiB, and a sandbox of each image had the right file.
+
 ## Left
 A layer is known by the chain beneath it, so the same layer on another base is fetched again. So is one under a MiB, and any after the week for which chains are kept.
