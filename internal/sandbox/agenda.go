@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -22,9 +22,9 @@ func (s *Sandbox) agendaOf(pending *process.Pending) *Agenda {
 	return agenda
 }
 
-// forPurpose leaves the wall clock to pauses. Those who start from a snapshot know that it is old.
-func (a *Agenda) forPurpose(p purpose) *Agenda {
-	if p.leaves {
+// toSave leaves the wall clock to pauses. Those who start from a snapshot know that it is old.
+func (a *Agenda) toSave(leaves bool) *Agenda {
+	if leaves {
 		return a
 	}
 	return &Agenda{DueNs: a.GetDueNs(), Sessions: a.GetSessions()}
@@ -59,7 +59,7 @@ func (s *Sandbox) reviewStandstill() {
 		}
 	}
 	// If it was not for us, init has run to reap a job that is gone.
-	if activity.LastCall.Before(since) && !s.booting.Load() && !s.commands.RanSince(since) && ran(r.jail.PID()) {
+	if activity.LastCall.Before(since) && !s.is(starting) && !s.commands.RanSince(since) && ran(r.jail.PID()) {
 		sessions = append(sessions, 0)
 	}
 	s.commands.MarkHeldUp(since, sessions)

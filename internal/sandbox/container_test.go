@@ -9,7 +9,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/level"
-	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 )
 
 // usedMiB prints what /proc/meminfo, memory.current and sysinfo say is in use.

@@ -27,7 +27,7 @@ func TestARestoreThatMakesNoProgressIsGivenUp(t *testing.T) {
 		}()
 		for len(ended) == 0 {
 			for _, s := range other.list() {
-				if restoring = s.current(); restoring != nil && s.booting.Load() && isHalfBuilt(restoring) {
+				if restoring = s.current(); restoring != nil && s.is(starting) && isHalfBuilt(restoring) {
 					return true
 				}
 			}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 )
 

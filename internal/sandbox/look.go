@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -147,4 +147,4 @@ func (s *Sandbox) awaitsHost() bool {
 	})
 }
 
-func (s *Sandbox) restoring() bool { return s.booting.Load() || s.Activity().Waking }
+func (s *Sandbox) restoring() bool { return s.is(starting) || s.Activity().Waking }

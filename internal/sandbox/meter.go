@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"

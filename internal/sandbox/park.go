@@ -10,6 +10,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -117,17 +118,15 @@ func (s *Sandbox) offload(ctx context.Context, r *run) (tried bool, err error) {
 
 // offloadRun needs the whole gate.
 func (s *Sandbox) offloadRun(ctx context.Context, r *run) error {
-	if admit := s.rt.cfg.AdmitCapture; admit != nil {
-		done, err := admit(r.privateBytes())
-		if err != nil {
-			return err
-		}
-		defer done()
+	done, err := s.admitCapture(r.privateBytes())
+	if err != nil {
+		return err
 	}
+	defer done()
 	defer r.limiter.LookSoon()
 	defer r.jail.Excuse()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
-	err := s.contain(func() error { return r.processes.OffloadWatched(ctx, func() func() error { return s.watchFrozen(r) }) })
+	err = s.contain(func() error { return r.processes.OffloadWatched(ctx, func() func() error { return s.watchFrozen(r) }) })
 	if errors.Is(err, process.ErrTorn) {
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as offloading its memory failed halfway: %v", err))
 	}
@@ -152,9 +151,9 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		s.commands.Release()
 		return false, nil
 	}
-	var asked time.Time
+	var askedAt time.Time
 	confirm := func(nextTimer time.Duration) bool {
-		asked = time.Now()
+		askedAt = time.Now()
 		if r.jail.Network().Connections() > 0 {
 			next = 0
 		} else if next > 0 {
@@ -162,7 +161,8 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		}
 		return still || next >= atLeast
 	}
-	if _, err := s.capture(ctx, purpose{optional: atLeast > 0, confirm: confirm}); err != nil || !s.Parked() {
+	take := s.takePark(r, atLeast > 0, confirm)
+	if _, err := s.captureStaying(ctx, s.PrivateBytes()+s.OffloadedBytes(), take); err != nil || !s.Parked() {
 		s.commands.Release() // a capture that was refused has not
 		return false, err
 	}
@@ -170,12 +170,52 @@ func (s *Sandbox) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !still && next != process.Never {
-		s.setAlarmLocked(next - time.Since(asked) - wakeLead)
+		s.setAlarmLocked(next - time.Since(askedAt) - wakeLead)
 	}
 	if running {
 		s.limitNapLocked()
 	}
 	return true, nil
+}
+
+// takePark tells confirm how long the frozen sandbox would have done nothing, which may call parking off. optional says that nobody has asked for it.
+func (s *Sandbox) takePark(r *run, optional bool, confirm func(nextTimer time.Duration) bool) step {
+	return func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+		again := asked
+		if optional {
+			again = unasked
+			sink.Compress() // memory is short, and so it will not stay there
+		}
+		sink.KeepPace()
+		return outlast(ctx, again, func() (*Capture, error) { return nil, s.parkRun(ctx, r, sink, optional, confirm) })
+	}
+}
+
+func (s *Sandbox) parkRun(ctx context.Context, r *run, sink pack.Sink, optional bool, confirm func(time.Duration) bool) error {
+	f, err := s.freeze(ctx, r, sink, true)
+	if err != nil {
+		return err
+	}
+	defer f.thaw()
+	if err := s.commands.Settle(ctx); err != nil {
+		return err
+	}
+	err = f.readProcesses(ctx, process.CaptureOptions{Ends: !optional})
+	if err = cmp.Or(f.checkKills(), err); err != nil {
+		return err
+	}
+	if !confirm(f.pending.NextTimer) {
+		f.thaw()
+		return f.draft() // the next capture builds on it
+	}
+	if err := f.draft(); err != nil {
+		return err
+	}
+	if err := s.tryPark(ctx, &f.at); err != nil {
+		return err
+	}
+	_, err = f.kill(ctx, nil)
+	return err
 }
 
 // limitNapLocked has a parked sandbox wake if, after any longestNap, a call waits for it.
@@ -185,7 +225,7 @@ func (s *Sandbox) limitNapLocked() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		switch {
-		case s.run != nil || !s.residentSince.Equal(since) || s.stopped || s.life.Err() != nil:
+		case !s.is(parked) || !s.residentSince.Equal(since):
 		case s.calls > 0:
 			s.setAlarmLocked(0)
 		default:
@@ -264,7 +304,7 @@ func (s *Sandbox) wake(ctx context.Context) error {
 		return err
 	}
 	defer s.gate.Release(wholeGate)
-	if s.processesDropped.Load() {
+	if s.is(filesOnly, savingFiles) {
 		return api.Errorf(api.Unavailable, "the sandbox's host is stopping")
 	}
 	defer phase.Enter(ctx, phase.Restore)()
@@ -302,4 +342,10 @@ func (s *Sandbox) WakeBytes() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.wakeBytes
+}
+
+func (s *Sandbox) wakeSoon() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setAlarmLocked(0)
 }

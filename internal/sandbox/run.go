@@ -93,7 +93,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 	r.limiter = s.newLimiter(r)
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
-	s.run, s.started = r, true
+	s.run = r
 	s.residentSince = time.Now()
 	network := s.network
 	s.mu.Unlock()
@@ -130,6 +130,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		return errRebuilt
 	}
 	s.ran = true
+	s.move(launched)
 	s.reviewAgenda()
 	s.agenda = nil
 	if err := s.rt.connect(s.commands, r.forCommands(), streams); err != nil {
@@ -151,7 +152,7 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 // has filled the sandbox's limit. That is the sandbox's own doing.
 func (s *Sandbox) endWithInit(r *run) {
 	switch {
-	case s.current() != r || s.processesDropped.Load() || s.checkOverrun() != nil:
+	case s.current() != r || s.is(filesOnly, savingFiles) || s.checkOverrun() != nil:
 	case r.kills.AtOwnLimit():
 		s.end(api.Errorf(api.OutOfMemory, "the sandbox was stopped, as it passed its memory limit and killing its processes did not free enough"))
 	default:
@@ -227,6 +228,7 @@ func (s *Sandbox) retire(r *run) {
 	used := r.jail.Cgroup().CPUMicros()
 	s.mu.Lock()
 	s.run = nil
+	s.moveLocked(retired)
 	s.cpuMicros += used
 	s.mu.Unlock()
 	r.jail.Kill()

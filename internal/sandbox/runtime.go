@@ -36,7 +36,7 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
-	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -289,7 +289,7 @@ func (rt *Runtime) failOwner(f lazyfs.Failure) {
 // failMemory is told that a page of r cannot be had. Damage to the host's own copy of it leaves the files alone.
 func (s *Sandbox) failMemory(r *run, why error) {
 	woken := slices.ContainsFunc(r.mapped, s.wrote)
-	if !s.booting.Load() && (errors.Is(why, pager.ErrDamaged) || woken && isAny(why, chunk.ErrCorrupt, blob.ErrNotFound)) {
+	if !s.is(starting) && (errors.Is(why, pager.ErrDamaged) || woken && isAny(why, chunk.ErrCorrupt, blob.ErrNotFound)) {
 		s.giveUpReading(why, s.loseMemory)
 	} else {
 		s.giveUpReading(why, s.end)
@@ -319,7 +319,7 @@ func (s *Sandbox) giveUpReading(why error, stop func(reason error)) {
 func (s *Sandbox) awaits(firstID int, paths []string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.started {
+	if !s.residentSince.IsZero() {
 		return s.run != nil && s.run.jail.FirstID() == firstID
 	}
 	// Its jail is not known yet. But before a jail starts, all inits look up the same few names.

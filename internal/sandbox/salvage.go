@@ -6,7 +6,10 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // withoutProcesses returns what is kept of a state for Options.FilesOnly. state is nil if this host cannot read it.
@@ -27,14 +30,14 @@ func withoutProcesses(state *State) *State {
 
 // StopForFiles is Stop for a sandbox that does not wake. The capture leaves out its processes, which it keeps.
 func (s *Sandbox) StopForFiles(ctx context.Context) (*Capture, error) {
-	return s.stopFor(ctx, purpose{files: true, leaves: true, filesOnly: true})
+	return s.stopWith(ctx, s.captureFiles)
 }
 
 // StopWithoutProcesses is the last resort for a sandbox that Stop cannot capture. It kills the processes, all at
 // once, and captures the files as they left them. Whether or not it succeeds, the sandbox never runs again:
 // calls fail until Destroy. It may be called again.
 func (s *Sandbox) StopWithoutProcesses(ctx context.Context) (*Capture, error) {
-	s.processesDropped.Store(true)
+	s.move(dropped)
 	if r := s.current(); r != nil && s.whenStuck().Err() != nil {
 		r.jail.Kill() // which frees the gate
 	}
@@ -51,16 +54,42 @@ func (s *Sandbox) stopWithoutProcesses(ctx context.Context) (*Capture, error) {
 		return nil, err
 	}
 	s.dropProcesses()
-	return s.captureRationed(ctx, purpose{files: true, leaves: true, filesOnly: true})
+	return s.captureFiles(ctx)
 }
 
-// captureRationed is capture, but one of files alone leaves out more and more of what it has no room for, until the rest fits.
-func (s *Sandbox) captureRationed(ctx context.Context, p purpose) (c *Capture, err error) {
-	for again := true; again; again = again && p.filesOnly {
-		c, err = s.capture(ctx, p)
-		p.allowance, again = p.allowance.After(err)
+// captureFiles leaves out more and more of what it has no room for, until the rest fits.
+func (s *Sandbox) captureFiles(ctx context.Context) (c *Capture, err error) {
+	var allowance disk.Allowance
+	for again := true; again; allowance, again = allowance.After(err) {
+		c, err = s.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+			return s.takeFiles(ctx, sink, allowance)
+		})
 	}
 	return c, err
+}
+
+func (s *Sandbox) takeFiles(ctx context.Context, sink *pack.ScratchWriter, allowance disk.Allowance) (_ *Capture, err error) {
+	if budget.IsAlone(ctx) {
+		sink.UseReserve()
+	}
+	if s.LostMemory() != nil {
+		s.dropProcesses() // unless loseMemory has had the gate already
+		// The last capture's scratch may be damaged too, and nothing would read it before the disk is given up.
+		s.disk.Retain(func(int64) bool { return false })
+	}
+	if !s.Parked() {
+		return nil, api.Errorf(api.Unavailable, "the sandbox has woken meanwhile")
+	}
+	s.reviewAgenda()
+	at := &instant{clocks: s.clocks(), image: &process.Image{}}
+	if at.commands, err = s.commands.Save(ctx, true); err != nil {
+		return nil, err
+	}
+	at.commands.Commands = nil // but their keys stay, so that none runs twice
+	if at.tree, at.leftOut, err = s.disk.Salvage(ctx, sink, allowance); err != nil {
+		return nil, err
+	}
+	return s.write(ctx, sink, at)
 }
 
 // dropProcesses needs the whole gate.
@@ -86,7 +115,7 @@ func (s *Sandbox) loseMemory(damage error) {
 	failure := api.FailureOf(damage)
 	why := api.Errorf(failure.Kind, "%s; its processes are gone, so resume it with or_files_only to keep its latest files, or without to go back to its saved state", failure.Message)
 	first := s.lostMemory.CompareAndSwap(nil, &why)
-	s.processesDropped.Store(true)
+	s.move(dropped)
 	if r := s.current(); r != nil { // a wake may have tried again
 		r.jail.Kill()
 	}

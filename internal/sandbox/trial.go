@@ -38,6 +38,15 @@ func (t Trial) Untried() string {
 	return map[Trial]string{NoRoom: "its host had no room for that", HostFault: "a fault of its host spoilt the trial"}[t]
 }
 
+// A trialKind says what will become of the capture: children, a wake, or a resume.
+type trialKind int
+
+const (
+	forSnapshot trialKind = iota
+	forPark
+	forPause
+)
+
 // ParkTrial is how the trial of its last park has ended.
 func (s *Sandbox) ParkTrial() Trial {
 	trial, _ := s.parkTrial.Load().(Trial)
@@ -59,12 +68,12 @@ var (
 )
 
 // try restores c on trial, unless that has been done. After an error c has been released.
-func (s *Sandbox) try(ctx context.Context, c *Capture, p purpose) (err error) {
+func (s *Sandbox) try(ctx context.Context, c *Capture, kind trialKind) (err error) {
 	if c.Trial != "" {
 		return nil
 	}
-	if err = s.restoreOnTrial(ctx, c, p); errors.Is(err, errNoRoom) {
-		if later := s.deferForRoom(ctx, c.trialRoom, p, err); later != nil {
+	if err = s.restoreOnTrial(ctx, c, kind); errors.Is(err, errNoRoom) {
+		if later := s.deferForRoom(ctx, c.trialRoom, kind, err); later != nil {
 			c.Release()
 			return later
 		}
@@ -85,7 +94,7 @@ func (s *Sandbox) tryPark(ctx context.Context, at *instant) error {
 	c, err := s.outline(ctx, instant{clocks: at.clocks, image: at.image, outline: true})
 	if err == nil {
 		defer c.Release()
-		err = s.restoreOnTrial(ctx, c, purpose{})
+		err = s.restoreOnTrial(ctx, c, forPark)
 	}
 	trial, err := s.verdict(ctx, err)
 	s.parkTrial.Store(trial)
@@ -94,7 +103,7 @@ func (s *Sandbox) tryPark(ctx context.Context, at *instant) error {
 
 func (s *Sandbox) outline(ctx context.Context, at instant) (_ *Capture, err error) {
 	// Parks relieve a host that is short of memory, so they are never put off for room, and must not wait for its store.
-	done, _, err := s.rt.admitTrial(ctx, trialRoomFor(at.image), purpose{})
+	done, _, err := s.rt.admitTrial(ctx, trialRoomFor(at.image), forPark)
 	if err != nil {
 		return nil, err
 	}
@@ -135,9 +144,9 @@ func (s *Sandbox) verdict(ctx context.Context, err error) (outcome Trial, refusa
 
 // restoreOnTrial returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
 // waits for the store outlives its killing.
-func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, p purpose) error {
+func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, kind trialKind) error {
 	rt := s.rt
-	done, reserved, err := rt.admitTrial(outer, c.trialRoom, p)
+	done, reserved, err := rt.admitTrial(outer, c.trialRoom, kind)
 	if err != nil {
 		return err
 	}
@@ -150,7 +159,7 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, p purpose) e
 	s.noteProgress()
 	defer s.noteProgress()
 	ended := make(chan error, 1)
-	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: p.runsOn, trial: true}
+	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot, trial: true}
 	rt.cfg.Scratch.Hold(root.Packs)
 	go func() {
 		err := panics.Catch(func() error {

@@ -42,7 +42,7 @@ func (rt *Runtime) trialMemory(freed int64) (most, reserve int64) {
 }
 
 // admitTrial claims room for a trial, and waits a while if only other trials have it. reserved says that the reserve covers it.
-func (rt *Runtime) admitTrial(ctx context.Context, need trialRoom, p purpose) (done func(), reserved bool, err error) {
+func (rt *Runtime) admitTrial(ctx context.Context, need trialRoom, kind trialKind) (done func(), reserved bool, err error) {
 	for began := time.Now(); ; time.Sleep(trialInterval / 4) {
 		most, reserve := rt.trialMemory(0)
 		claimed := rt.trialBytes.Load()
@@ -56,7 +56,7 @@ func (rt *Runtime) admitTrial(ctx context.Context, need trialRoom, p purpose) (d
 	}
 	freeDisk, ok := func() {}, true
 	if rt.cfg.AdmitTrial != nil {
-		freeDisk, ok = rt.cfg.AdmitTrial(uint64(need.disk), p.leaves)
+		freeDisk, ok = rt.cfg.AdmitTrial(uint64(need.disk), kind == forPause)
 	}
 	if !ok {
 		rt.trialBytes.Add(-need.memory)
@@ -70,8 +70,8 @@ func (rt *Runtime) admitTrial(ctx context.Context, need trialRoom, p purpose) (d
 
 // deferForRoom is for a save whose trial has found no room. It refuses the save if a later try may find some: the sandbox runs on, and
 // nothing is lost. It returns nil for a pause that is alone, and where not even the neighbours' leaving would make room.
-func (s *Sandbox) deferForRoom(ctx context.Context, need trialRoom, p purpose, lack error) error {
-	if p.leaves && budget.IsAlone(ctx) {
+func (s *Sandbox) deferForRoom(ctx context.Context, need trialRoom, kind trialKind, lack error) error {
+	if kind == forPause && budget.IsAlone(ctx) {
 		return nil
 	}
 	var theirs trialRoom

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // forkReaders has Python fork 8 workers, each of which hashes heap whenever askReaders runs.
@@ -91,11 +93,15 @@ func testAKillDuringACaptureIsALoss(t *testing.T, y *yard) {
 	ctx, cancel := b.bind(context.Background())
 	defer cancel()
 	check(t, b.acquire(ctx, wholeGate))
-	overfill := func(time.Duration) bool {
+	c, _ := b.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+		f, err := b.freeze(ctx, b.current(), sink, false)
+		check(t, err)
+		defer f.thaw()
+		check(t, f.readAll(ctx, false, process.CaptureOptions{RunsOn: true}))
 		_ = tracee.WriteMemory(python, address, make([]byte, 128<<20)) // it is killed before the end
-		return true
-	}
-	c, _ := b.capture(ctx, purpose{files: true, runsOn: true, confirm: overfill})
+		f.thaw()
+		return f.write(ctx)
+	})
 	if b.gate.Release(wholeGate); c != nil {
 		c.Release()
 	}

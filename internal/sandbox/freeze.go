@@ -1,0 +1,189 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/pack"
+)
+
+// connectionsReset interrupts commands. The connections of a snapshot's children are reset too, but at the caller's wish.
+const connectionsReset = "its sandbox was paused or parked, which reset its outside connections"
+
+// A freeze is a run whose threads have been stopped for a capture. Its maker defers thaw, which does nothing after kill.
+type freeze struct {
+	sandbox *Sandbox
+	run     *run
+	sink    pack.Sink
+	frozen  *process.Frozen // nil once it is over
+	began   time.Time
+	at      instant
+	// checkKills is from watchFrozen, and endHold ends the sandbox's being held up.
+	checkKills func() error
+	endHold    func()
+
+	// These are set by readProcesses.
+	pending *process.Pending
+	agenda  *Agenda
+	// resets says that killing the processes would reset outside connections, for which they get resetMarks.
+	resets     bool
+	resetMarks []*command.Mark
+	// filesErr waits for draft, whose refusals say more.
+	filesErr error
+}
+
+// freeze stops r's threads. askedIdle says that the caller has just called Idle, with the commands held.
+func (s *Sandbox) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdle bool) (_ *freeze, err error) {
+	budget.Restart(ctx)
+	excused := r.jail.Excuse()
+	s.reviewStandstill()
+	r.processes.SearchCode(ctx)
+	ranOn := s.stalls.Begin(stall.Pause, "its sandbox is being captured")
+	f := &freeze{sandbox: s, run: r, sink: sink, began: time.Now(), endHold: func() { ranOn(); excused() }}
+	s.commands.Hold()
+	if !askedIdle {
+		_, _, _ = r.processes.Idle() // for Pending.NextTimer, which is zero after an error
+	}
+	if f.frozen, err = r.processes.Freeze(ctx); err != nil {
+		s.commands.Release()
+		f.endHold()
+		return nil, err
+	}
+	f.at.clocks, f.checkKills = s.clocks(), s.watchFrozen(r)
+	// A command that has ended must be in the table as such: no process is left to say so.
+	if err := r.jail.Sync(ctx); err != nil {
+		f.thaw()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *freeze) thaw() {
+	frozen := f.frozen
+	if frozen == nil {
+		return
+	}
+	f.frozen = nil
+	_ = f.checkKills() // its calls are told
+	frozen.Thaw()
+	f.endHold()
+	f.at.stopped = time.Since(f.began)
+	f.sandbox.commands.Release()
+}
+
+// readAll takes the commands, the files and the processes. how says only what becomes of the last.
+func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOptions) (err error) {
+	if f.at.commands, err = f.sandbox.commands.Save(ctx, leaves); err != nil {
+		return err
+	}
+	var files sync.WaitGroup
+	files.Go(func() {
+		defer panics.Recover(func(cause error) { f.filesErr = cause })
+		f.at.tree, f.filesErr = f.sandbox.disk.Capture(ctx, f.sink)
+	})
+	err = f.readProcesses(ctx, how)
+	files.Wait()
+	if err = cmp.Or(f.checkKills(), err); err != nil {
+		return err
+	}
+	f.at.agenda = f.agenda.toSave(leaves)
+	if f.resets && leaves {
+		f.at.commands.Interrupt(connectionsReset, f.resetMarks)
+	}
+	return nil
+}
+
+func (f *freeze) readProcesses(ctx context.Context, how process.CaptureOptions) (err error) {
+	s := f.sandbox
+	f.resets = f.run.jail.Network().Outbound() > 0
+	how.Reader, how.Sink, how.External = s.rt.cfg.Chunks, f.sink, s.commands.Streams()
+	how.FailedReads, how.Unshared = s.rt.failedReads, s.wrote
+	if f.pending, err = f.frozen.Capture(ctx, how); err != nil {
+		return err
+	}
+	if s.commands.Ending() {
+		f.pending.NextTimer = 0
+	}
+	f.agenda = s.agendaOf(f.pending)
+	if f.resets {
+		f.resetMarks = s.commands.MarksFor(time.Now(), f.agenda.Sessions, connectionsReset)
+	}
+	return nil
+}
+
+// draft makes an image of what has been read. The threads need not be stopped any more.
+func (f *freeze) draft() (err error) {
+	s, r := f.sandbox, f.run
+	if f.at.image, err = f.pending.Draft(); err == nil {
+		s.replaceHeld(&r.captured, imagePacks(f.at.image))
+		r.capturedBytes = memoryBytes(f.at.image)
+	}
+	if err = cmp.Or(s.checkOverrun(), err); err != nil {
+		return err
+	}
+	s.learn(r)
+	return cmp.Or(s.refuseRoom(f.at.image.Room), f.filesErr)
+}
+
+func (f *freeze) write(ctx context.Context) (*Capture, error) {
+	if err := f.draft(); err != nil {
+		return nil, err
+	}
+	return f.sandbox.write(ctx, f.sink, &f.at)
+}
+
+// kill follows the trial, as nothing has been taken from the processes until now, and leaves the sandbox parked.
+// It returns what replaces tried, which may be nil.
+func (f *freeze) kill(ctx context.Context, tried *Capture) (c *Capture, err error) {
+	s, r, c := f.sandbox, f.run, tried
+	if f.pending.Consumes() {
+		c, err = f.consume(ctx, tried)
+	}
+	if err != nil && !f.pending.Consumed {
+		return nil, err
+	} else if err != nil {
+		defer s.wakeSoon()
+	}
+	frozen := f.frozen
+	f.frozen = nil
+	defer f.endHold()
+	s.setImage(f.at.image, r.privateBytes())
+	s.agenda = f.agenda
+	if f.resets {
+		s.stalls.Interrupt(connectionsReset)
+		s.commands.Mark(f.resetMarks)
+	}
+	r.jail.Network().Doom()
+	frozen.Kill()
+	s.retire(r)
+	if c != nil {
+		c.Stopped = time.Since(f.began)
+	}
+	return c, err
+}
+
+// consume completes at with what can be read only by taking it from the processes. It returns what replaces draft, which may be nil.
+func (f *freeze) consume(ctx context.Context, draft *Capture) (c *Capture, err error) {
+	s := f.sandbox
+	if draft != nil {
+		defer draft.Release()
+	}
+	if f.at.image, err = f.pending.Finish(); f.pending.Consumed && err != nil {
+		s.end(api.Errorf(api.SandboxLost, "a capture failed after taking its unaccepted connections: %v", err))
+	}
+	if err = cmp.Or(s.checkOverrun(), err); err != nil || draft == nil {
+		return nil, err
+	}
+	if c, err = s.write(ctx, f.sink, &f.at); err == nil {
+		c.Trial = draft.Trial
+	}
+	return c, err
+}

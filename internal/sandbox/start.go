@@ -1,0 +1,244 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"github.com/forkyard/forkyard/internal/wire/phase"
+)
+
+// Options say how to start a sandbox.
+type Options struct {
+	// ID tells the sandbox's own snapshots from its relatives'.
+	ID   string
+	Spec *api.Spec
+	// Child is set for a state that relatives may start from too. Its idempotency
+	// keys are forgotten, unless they were given to this very sandbox.
+	Child bool
+	// FilesOnly leaves out the state's processes and commands, for one that cannot be restored. Warnings says so.
+	FilesOnly bool
+	// FromImage is set if the state is an image's.
+	FromImage bool
+	// Displaced is for how long it has been paused with no client having asked for that.
+	Displaced time.Duration
+
+	// trial has the start end in errRebuilt, just before the programs would run.
+	trial bool
+}
+
+// Start starts a sandbox from a snapshot or an image. The caller keeps root's
+// stored packs from being collected for as long as the sandbox lives.
+//
+// An error means that none of its programs has run, so it is safe to try again.
+// After a later failure Start returns the sandbox, and its Err says what happened.
+func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) (s *Sandbox, err error) {
+	err = insist(func() (err error) {
+		s, err = rt.start(ctx, root, opts)
+		return err
+	})
+	return s, err
+}
+
+// open reads a manifest. The caller calls done, even after an error, once it no longer needs the manifest's state.
+func (rt *Runtime) open(ctx context.Context, root snapshot.Root) (manifest *snapshot.Manifest, done func(), err error) {
+	done = func() {}
+	manifest, err = snapshot.OpenGuarded(ctx, rt.cfg.Chunks, root, func() error {
+		err := rt.largeStart.Acquire(ctx, 1)
+		if err == nil {
+			done = func() { rt.largeStart.Release(1) }
+		}
+		return err
+	})
+	return manifest, done, err
+}
+
+func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
+	defer phase.Enter(ctx, phase.Restore)()
+	opened := phase.Enter(ctx, phase.Fetch)
+	manifest, done, err := rt.open(ctx, root)
+	defer done()
+	opened()
+	if err != nil {
+		return nil, classify(err)
+	}
+	state, err := decodeState(manifest.State)
+	if opts.FilesOnly {
+		state, err = withoutProcesses(state), nil
+	} else if err == nil {
+		err = convertEarlier(state)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if opts.trial {
+		state.Commands, state.Agenda = nil, nil // they are only copied, and nobody is to be told of them
+	}
+	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
+	s := &Sandbox{
+		rt: rt, id: opts.ID, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
+		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(), trial: opts.trial,
+	}
+	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
+	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
+	s.warnings, s.level = state.Warnings, rt.levelFor(state)
+	s.topBitInodes = state.TopBitInodes && len(state.Processes) > 0
+	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
+		s.limits.Processes = levelOneProcesses
+	}
+	s.leaveImage(state, opts.FromImage)
+	s.life, s.finish = context.WithCancelCause(context.Background())
+	s.stuck, s.getStuck = context.WithCancel(context.Background())
+	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
+	s.reading = reading{at: time.Now(), status: rt.health.Status()}
+	if !opts.Child {
+		state.Commands.ChargePause()
+		state.Commands.InterruptForWallClock(state.Agenda.GetWallDeadlines(), time.Now())
+	}
+	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
+	s.commands = s.newTable(state.Commands, opts.Child && !own)
+	if !opts.Child {
+		s.reviewDisplacement(opts.Displaced, state.Commands)
+	}
+	s.gate.TryAcquire(wholeGate)
+	defer s.gate.Release(wholeGate)
+	rt.cfg.Scratch.Hold(s.origin)
+	if err := rt.add(s); err != nil {
+		rt.cfg.Scratch.Release(s.origin)
+		s.stalls.Close()
+		return nil, err
+	}
+	ctx, cancel := s.bind(ctx)
+	defer cancel()
+	// Its clocks run from here on, and its commands may have been running.
+	defer s.stalls.Begin(stall.Pause, "it is being restored")()
+	s.commands.OpenAccounts()
+	if err := s.contain(func() error { return s.boot(ctx, root, manifest, state, opts.Child) }); err != nil {
+		if s.ran {
+			s.end(api.Errorf(api.SandboxLost, "it failed just after it had started: %v", err))
+			return s, nil
+		}
+		err = s.explain(err)
+		s.end(err)
+		if failure := api.FailureOf(err); failure.Kind == api.SandboxLost { // but its saved state is all that it had
+			err = api.Errorf(api.Unavailable, "%s", failure.Message)
+		}
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapshot.Manifest, state *State, child bool) error {
+	image := &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}
+	options := process.RestoreOptions{Occasion: process.Resuming, WorkingSet: manifest.WorkingSet, CapturedAt: time.Duration(state.MonotonicNs)}
+	if child {
+		options.Occasion = process.Forking
+	}
+	if !s.trial {
+		options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+	}
+	image.Room.Own, image.Room.Inherited, image.Room.Free = state.Room.GetOwn(), state.Room.GetInherited(), state.Room.GetFree()
+	size, free := diskFor(diskBytes(s.limits), image.Room)
+	image.Room.Free = min(image.Room.Free, free) // a fork may have a smaller limit
+	d, err := s.attach(ctx, manifest.Files, size)
+	if err != nil {
+		return err
+	}
+	if !s.trial {
+		d.Lower().Expect(manifest.Usual)
+	}
+	s.mu.Lock()
+	s.disk = d
+	s.mu.Unlock()
+	if s.root, err = d.Mount(); err != nil {
+		return err
+	}
+	s.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
+	workdir := files.Absolute(s.spec.Workdir, "")
+	if len(manifest.State) > 0 {
+		if len(state.Processes) == 0 { // only its files were saved
+			image = nil
+		}
+		if s.fromImage {
+			_ = s.rootFS().MakeWorkdir(workdir) // or else its commands say what is wrong
+		}
+		if err := s.launch(ctx, image, options); err != nil {
+			return err
+		}
+		// Only now, so that a restore never lacks room for the files that it must copy.
+		if room := min(s.growth.room(), free); room < size {
+			return d.Shrink(room)
+		}
+		return nil
+	}
+	if err := s.rootFS().Furnish(workdir); err != nil {
+		return err
+	}
+	return s.launch(ctx, nil, options)
+}
+
+func decodeState(data []byte) (*State, error) {
+	if len(data) == 0 {
+		return &State{MonotonicNs: int64(firstUptime), BoottimeNs: int64(firstUptime)}, nil
+	}
+	state := &State{}
+	unknown, err := level.Unmarshal(data, state)
+	if err != nil {
+		return nil, api.Errorf(api.Corrupt, "the snapshot's state: %v", err)
+	}
+	if state.Version == 0 || level.Level(state.Version) > level.Top {
+		return nil, api.Errorf(api.Incompatible, "the snapshot's state has version %d, and this host reads 1 to %d", state.Version, level.Top)
+	}
+	if unknown != "" {
+		return nil, api.Errorf(api.Incompatible, "the snapshot needs a newer Forkyard, for %s", unknown)
+	}
+	for _, c := range state.Commands.GetCommands() {
+		if c.Info == nil || c.Stdout == nil || c.Stderr == nil || c.Stdin == nil || c.Exit == nil && c.Info.Pid < 2 {
+			return nil, api.Errorf(api.Corrupt, "the snapshot's state has an incomplete command")
+		}
+	}
+	return state, nil
+}
+
+func withDefaults(l *api.Limits) *api.Limits {
+	const mostMB = 1 << 30 // keeps sizes in bytes from overflowing
+	return &api.Limits{
+		MemoryMb:  min(cmp.Or(l.GetMemoryMb(), 2048), mostMB),
+		DiskMb:    min(cmp.Or(l.GetDiskMb(), 10240), mostMB),
+		Processes: min(cmp.Or(l.GetProcesses(), api.DefaultProcesses), 1<<21),
+		Cpus:      min(cmp.Or(l.GetCpus(), api.DefaultCPUs), api.MaxCPUs),
+		CpuWeight: cmp.Or(l.GetCpuWeight(), 100),
+		OpenFiles: cmp.Or(l.GetOpenFiles(), 4096),
+	}
+}
+
+func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSize) }
+
+// leaveImage comes before anything is made of state. Whoever may start an image need not be one who may know how it
+// was made, so its log stays behind.
+func (s *Sandbox) leaveImage(state *State, fromImage bool) {
+	s.fromImage, s.leftImage = fromImage, time.Now()
+	if !fromImage {
+		if state.LeftImageUnixNs != 0 {
+			s.leftImage = time.Unix(0, state.LeftImageUnixNs)
+		}
+		return
+	}
+	if table := state.Commands; table != nil {
+		table.Log, table.LogDropped = nil, 0
+		for _, c := range table.Commands {
+			c.Entry = nil
+		}
+	}
+}
