@@ -82,7 +82,7 @@ func (r realRuntime) Start(ctx context.Context, root snapshot.Root, options sand
 
 // Life is the part of a *sandbox.Sandbox that a fork, a save, a resume and a destroy use.
 type Life interface {
-	Snapshot(context.Context) (*sandbox.Capture, error)
+	BeginSnapshot(context.Context) (*sandbox.Capture, error)
 	Stop(context.Context) (*sandbox.Capture, error)
 	Continue()
 	ForgetUnreadable(error) bool

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -156,22 +157,22 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 
 func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *ledger.Snapshot, timing *api.Timing) error {
 	began := time.Now()
-	capture, err := in.Snapshot(ctx)
+	capture, err := in.BeginSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	defer capture.Release()
 	timing.StoppedUs, timing.RunUs = capture.Stopped.Microseconds(), time.Since(began).Microseconds()
-	snap.Needs, snap.LogicalBytes, snap.Untried = capture.Needs, capture.LogicalBytes, capture.Trial.Untried()
+	snap.Needs, snap.LogicalBytes = capture.Needs, capture.LogicalBytes
 
 	sample, err := snapshot.SampleUnsaved(ctx, h.chunks, capture.Root)
 	if err != nil {
 		return err
 	}
 	lenders := h.findLenders(ctx, sample, b.record.Line)
-	err = h.publishLocked(ctx, b, capture.Root, snap, lenders, timing)
+	err = h.publishLocked(ctx, b, capture, snap, lenders, timing)
 	if errors.Is(err, errBadLoan) || errors.Is(err, ledger.ErrConflict) && len(lenders) > 0 { // or one was deleted or compacted meanwhile
-		err = h.publishLocked(ctx, b, capture.Root, snap, nil, timing)
+		err = h.publishLocked(ctx, b, capture, snap, nil, timing)
 	}
 	if err == nil {
 		h.lenders.Add(snap.ID, sample)
@@ -220,9 +221,9 @@ func (h *Host) verifyLoan(ctx context.Context, captured, saved snapshot.Root, up
 	return err
 }
 
-// publishLocked uploads what is new in root, and commits it as snap and as b's saved state.
-func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, snap *ledger.Snapshot, lenders []ledger.Record, timing *api.Timing) error {
-	began := time.Now()
+// publishLocked uploads what is new in a capture, beside its trial. After both it commits that as snap and as b's saved state.
+func (h *Host) publishLocked(ctx context.Context, b *box, capture *sandbox.Capture, snap *ledger.Snapshot, lenders []ledger.Record, timing *api.Timing) error {
+	began, root := time.Now(), capture.Root
 	up, err := h.newUpload(ctx, pack.NewUploader)
 	if err != nil {
 		return err
@@ -252,9 +253,14 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 			return err
 		}
 	}
-	uploaded := time.Now()
+	timing.UploadUs = time.Since(began).Microseconds()
+	if err := capture.AwaitTrial(); err != nil {
+		return err
+	}
+	tried := time.Now()
+	timing.RunUs += tried.Sub(began).Microseconds() - timing.UploadUs
 
-	snap.NewBytes = uint64(up.Bytes())
+	snap.NewBytes, snap.Untried = uint64(up.Bytes()), capture.Trial.Untried()
 	err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		snap.Parent, snap.Spec, next.Line = next.Line, next.Spec, snap.ID
 		setSaved(next, snap.ID, snap.Root, snap.Needs)
@@ -262,6 +268,6 @@ func (h *Host) publishLocked(ctx context.Context, b *box, root snapshot.Root, sn
 		return ledger.Commit{Upload: up.id, CloseUpload: true, Once: snap.ID, Holders: lenders, Put: []ledger.Record{snap}}, nil
 	})
 	up.closed = err == nil
-	timing.UploadUs, timing.EtcdUs = uploaded.Sub(began).Microseconds(), time.Since(uploaded).Microseconds()
+	timing.EtcdUs = time.Since(tried).Microseconds()
 	return err
 }

@@ -42,11 +42,14 @@ type Capture struct {
 	OpenFileBytes uint64
 	// LeftOut says which files a capture of files alone had no room for, if any.
 	LeftOut string
-	// Trial says whether it has been restored once, or else why not.
+	// Trial says whether it has been restored once, or else why not. After BeginSnapshot, call AwaitTrial first.
 	Trial Trial
 
 	trialRoom trialRoom
 	release   func()
+	// These are set by BeginSnapshot. onTrial is called once the trial has been given room.
+	onTrial    func()
+	awaitTrial func() error
 	// untranslated refuses a snapshot. A pause would otherwise lose the sandbox, so it goes ahead, and the resume warns.
 	untranslated *process.UncapturableError
 }

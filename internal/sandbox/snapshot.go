@@ -12,6 +12,60 @@ import (
 
 // Snapshot captures the sandbox, which runs on. A parked one stays parked.
 func (s *Sandbox) Snapshot(ctx context.Context) (*Capture, error) {
+	c, err := s.BeginSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.AwaitTrial(); err != nil {
+		c.Release()
+		return nil, err
+	}
+	return c, nil
+}
+
+// BeginSnapshot is Snapshot, but returns while the trial may be under way. The capture can be uploaded meanwhile.
+// Nobody may rely on it before AwaitTrial has succeeded.
+func (s *Sandbox) BeginSnapshot(ctx context.Context) (*Capture, error) {
+	c, err := s.snapshotUntried(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, callOff := context.WithCancel(ctx)
+	admitted, done, release := make(chan struct{}), make(chan struct{}), c.release
+	var refusal error
+	c.release = func() { callOff(); release() }
+	c.onTrial = func() { close(admitted) }
+	c.awaitTrial = func() error { <-done; return refusal }
+	s.rt.cfg.Scratch.Hold(c.Root.Packs)
+	go func() {
+		defer close(done)
+		_, err := watched(ctx, s, func(ctx context.Context) (any, error) {
+			defer s.rt.cfg.Scratch.Release(c.Root.Packs)
+			return nil, s.judge(ctx, c, forSnapshot)
+		}, nil)
+		refusal = s.explain(err)
+	}()
+	// One that is put off for want of room is not worth uploading.
+	select {
+	case <-admitted:
+	case <-done:
+		if refusal != nil {
+			c.Release()
+			return nil, refusal
+		}
+	}
+	return c, nil
+}
+
+// AwaitTrial fails if the capture must not be saved. It waits no longer than BeginSnapshot's context lasts.
+func (c *Capture) AwaitTrial() error {
+	if c.awaitTrial == nil {
+		return nil
+	}
+	return c.awaitTrial()
+}
+
+func (s *Sandbox) snapshotUntried(ctx context.Context) (*Capture, error) {
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
 	c, err := watched(ctx, s, s.snapshot, (*Capture).Release)
@@ -26,17 +80,6 @@ func (s *Sandbox) Snapshot(ctx context.Context) (*Capture, error) {
 }
 
 func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
-	c, err := s.snapshotUntried(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.try(ctx, c, forSnapshot); err != nil { // calls need not wait for that
-		return nil, err
-	}
-	return c, nil
-}
-
-func (s *Sandbox) snapshotUntried(ctx context.Context) (*Capture, error) {
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, err
 	}

@@ -68,13 +68,21 @@ var (
 )
 
 // try restores c on trial, unless that has been done. After an error c has been released.
-func (s *Sandbox) try(ctx context.Context, c *Capture, kind trialKind) (err error) {
+func (s *Sandbox) try(ctx context.Context, c *Capture, kind trialKind) error {
+	err := s.judge(ctx, c, kind)
+	if err != nil {
+		c.Release()
+	}
+	return err
+}
+
+// judge is try, but leaves c to the caller.
+func (s *Sandbox) judge(ctx context.Context, c *Capture, kind trialKind) (err error) {
 	if c.Trial != "" {
 		return nil
 	}
 	if err = s.restoreOnTrial(ctx, c, kind); errors.Is(err, errNoRoom) {
 		if later := s.deferForRoom(ctx, c.trialRoom, kind, err); later != nil {
-			c.Release()
 			return later
 		}
 	}
@@ -82,9 +90,6 @@ func (s *Sandbox) try(ctx context.Context, c *Capture, kind trialKind) (err erro
 	// What is known not to wake must not replace a save that may be good.
 	if denied := s.commands.WhyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
 		err = api.Errorf(api.Uncapturable, "it does not wake: %s", api.FailureOf(denied).Message)
-	}
-	if err != nil {
-		c.Release()
 	}
 	return err
 }
@@ -149,6 +154,9 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, kind trialKi
 	done, reserved, err := rt.admitTrial(outer, c.trialRoom, kind)
 	if err != nil {
 		return err
+	}
+	if c.onTrial != nil {
+		c.onTrial()
 	}
 	var moved atomic.Bool
 	ctx, callOff := context.WithCancel(snapshot.WithProgress(outer, func() {

@@ -68,8 +68,8 @@ type paperSandbox struct {
 	done    chan struct{}
 }
 
-// Snapshot adds a blob, so that every descendant needs this save's pack.
-func (s *paperSandbox) Snapshot(ctx context.Context) (*sandbox.Capture, error) {
+// BeginSnapshot adds a blob, so that every descendant needs this save's pack.
+func (s *paperSandbox) BeginSnapshot(ctx context.Context) (*sandbox.Capture, error) {
 	blob, err := snapshot.WriteBytes(ctx, s.runtime.scratch, []byte(rand.Text()))
 	if err != nil {
 		return nil, err
