@@ -166,9 +166,20 @@ func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 	if err := h.ownLocked(b); err != nil || b.live.Load() != nil {
 		return err
 	}
+	if h.isWitnessed(b.record) {
+		return h.startLocked(ctx, life, b, nil)
+	}
+	if done, err := h.startBesideWitnessLocked(ctx, life, b); done {
+		return err
+	}
 	if err := h.witnessClaim(ctx, life, b.record); err != nil {
 		return err
 	}
+	return h.startLocked(ctx, life, b, nil)
+}
+
+// startLocked takes a sandbox.Options.BeforeRunning.
+func (h *Host) startLocked(ctx, life context.Context, b *box, beforeRunning func() error) error {
 	if err := h.checkStillStored(life, b.record.Root); err != nil {
 		return err
 	}
@@ -180,7 +191,9 @@ func (h *Host) ensureWithinLocked(ctx, life context.Context, b *box) error {
 	if err := h.mayAnswer(ctx); err != nil {
 		return err
 	}
-	started, err := h.runtime.Start(phase.Lend(life, ctx), b.record.Root, startOptions(b.record))
+	options := startOptions(b.record)
+	options.BeforeRunning = beforeRunning
+	started, err := h.runtime.Start(phase.Lend(life, ctx), b.record.Root, options)
 	if err == nil {
 		h.installLocked(b, started)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,18 +16,23 @@ import (
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
-// A restore of etcd must not take a sandbox back in silence (rule 6). So none starts from a claim or a rollback until the store
+// A restore of etcd must not take a sandbox back in silence (rule 6). So none runs after a claim or a rollback until the store
 // has a ledger.Witness from after that commit. A backup with no later witness then has the sandbox on that incarnation, or
 // as it left it. Saves are witnessed too, so that their packs are not collected after a restore, and a host that outlives it notices.
 
 // savePatience is how long the answer to a save waits for its witness, which follows in any case.
 const savePatience = time.Second
 
+// quickWitness is the longest that a restored sandbox waits for its witness. It is far under stall.Tolerated.
+const quickWitness = 200 * time.Millisecond
+
 // witnesses has one on its way at a time, for all who wait.
 type witnesses struct {
 	// covered is the revision up to which the store has one.
 	covered atomic.Int64
-	round   singleflight.Group
+	// took is how long the last one took, in nanoseconds.
+	took  atomic.Int64
+	round singleflight.Group
 	// last belongs to the round under way.
 	last string
 	own  ownWitness
@@ -64,11 +70,39 @@ func (h *Host) witnessSoon(ctx context.Context, rev int64) {
 	_ = h.witness(ctx, rev) // the next one covers it too
 }
 
-// witnessClaim waits for the witness that a start from record needs. A new child needs none: a restore can only remove it.
-func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) error {
-	if record.Epoch == 1 && record.Generation == 1 {
-		return nil
+// isWitnessed reports whether a start from record need not wait. A new child needs no witness: a restore can only remove it.
+func (h *Host) isWitnessed(record *ledger.Sandbox) bool {
+	return record.Epoch == 1 && record.Generation == 1 || h.witnesses.covered.Load() >= record.Rev
+}
+
+// startBesideWitnessLocked restores b's sandbox while its witness is on its way, and lets its programs run only after that.
+// If the witness is slow or fails, it gives the restore up, and is not done.
+func (h *Host) startBesideWitnessLocked(ctx, life context.Context, b *box) (done bool, err error) {
+	// Nothing is restored from a store that may be the wrong one.
+	if took := time.Duration(h.witnesses.took.Load()); took == 0 || took > quickWitness/2 || h.storeUnchecked.Load() {
+		return false, nil
 	}
+	life, giveUp := context.WithCancel(life)
+	defer giveUp()
+	quick, cancel := context.WithTimeout(life, quickWitness)
+	defer cancel()
+	rev := b.record.Rev
+	witnessed := sync.OnceValue(func() error { return h.witness(quick, rev) })
+	go func() {
+		if witnessed() != nil {
+			giveUp()
+		}
+	}()
+	err = h.startLocked(ctx, life, b, witnessed)
+	if witnessed() != nil {
+		h.witnesses.took.Store(int64(quickWitness))
+		return false, nil
+	}
+	return true, err
+}
+
+// witnessClaim waits for the witness that a start from record needs.
+func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(life, cancel)()
@@ -76,7 +110,7 @@ func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) e
 }
 
 func (h *Host) storeWitness() error {
-	w := &h.witnesses
+	w, began := &h.witnesses, time.Now()
 	if err := h.checkStore(h.life, h.life); err != nil {
 		return err
 	}
@@ -92,6 +126,7 @@ func (h *Host) storeWitness() error {
 	}
 	w.last = next.Name()
 	w.own.latest.Store(new(w.last))
+	w.took.Store(int64(time.Since(began)))
 	w.covered.Store(rev)
 	return nil
 }

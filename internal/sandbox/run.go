@@ -126,8 +126,8 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 			return err
 		}
 	}
-	if s.trial { // of files alone
-		return errRebuilt
+	if err := s.mayRun(); err != nil { // unless the restore has asked
+		return err
 	}
 	s.ran = true
 	s.move(launched)
@@ -146,6 +146,16 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 		s.endWithInit(r)
 	}()
 	return nil
+}
+
+// mayRun asks whoever has started the sandbox, once.
+func (s *Sandbox) mayRun() error {
+	ask := s.beforeRunning
+	if ask == nil {
+		return nil
+	}
+	s.beforeRunning = nil
+	return ask()
 }
 
 // endWithInit follows the death of a run's init. The kernel kills it last of all, when memory that belongs to no process
@@ -210,8 +220,8 @@ func (s *Sandbox) restore(ctx context.Context, r *run, image *process.Image, opt
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
 			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
 		}
-		if s.trial {
-			return errRebuilt
+		if err := s.mayRun(); err != nil {
+			return err
 		}
 		return group.SetProcesses(limit)
 	}

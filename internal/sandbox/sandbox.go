@@ -89,6 +89,8 @@ type Sandbox struct {
 	root  *os.File       // a mount of it for file calls
 	image *process.Image // what to wake from; its packs are held
 	ran   bool           // its programs have been let go
+	// beforeRunning is as in Options, until it has been called.
+	beforeRunning func() error
 	// agenda is that of the processes that it starts or wakes with.
 	agenda *Agenda
 	// hotMemory is the addresses that its processes read first after a start.

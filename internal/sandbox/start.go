@@ -34,7 +34,11 @@ type Options struct {
 	// Displaced is for how long it has been paused with no client having asked for that.
 	Displaced time.Duration
 
-	// trial has the start end in errRebuilt, just before the programs would run.
+	// BeforeRunning, if set, is called once all is ready for its programs to run. An error fails the start.
+	// Its clocks may be running by then, so it must take far less than stall.Tolerated.
+	BeforeRunning func() error
+
+	// trial says that BeforeRunning will fail, so that nothing is worth preparing for the programs.
 	trial bool
 }
 
@@ -89,6 +93,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s := &Sandbox{
 		rt: rt, id: opts.ID, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
 		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(), trial: opts.trial,
+		beforeRunning: opts.BeforeRunning,
 	}
 	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
 	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back

@@ -168,6 +168,7 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, kind trialKi
 	defer s.noteProgress()
 	ended := make(chan error, 1)
 	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot, trial: true}
+	opts.BeforeRunning = func() error { return errRebuilt }
 	rt.cfg.Scratch.Hold(root.Packs)
 	go func() {
 		err := panics.Catch(func() error {

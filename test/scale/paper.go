@@ -35,7 +35,12 @@ type paperRuntime struct {
 	stalls  *stall.Tracker
 }
 
-func (r *paperRuntime) Start(_ context.Context, root snapshot.Root, _ sandbox.Options) (host.Life, error) {
+func (r *paperRuntime) Start(_ context.Context, root snapshot.Root, options sandbox.Options) (host.Life, error) {
+	if options.BeforeRunning != nil {
+		if err := options.BeforeRunning(); err != nil {
+			return nil, err
+		}
+	}
 	return &paperSandbox{runtime: r, root: root, done: make(chan struct{})}, nil
 }
 
