@@ -259,8 +259,8 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			results[b] = err
 			continue
 		}
-		if len(commits) < cap(h.working) {
-			// Only to have it on its way.
+		if len(boxes) < leastSiblings {
+			// Only to have it on its way. In a batch this read would keep PrefetchWhole from the pack.
 			go func() { _, _ = snapshot.OpenGuarded(ctx, h.chunks, r.Root, func() error { return errEnough }) }()
 		}
 		next := *r
