@@ -104,6 +104,7 @@ linters:
           allow:
             - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/store/blob
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack
             - github.com/forkyard/forkyard/internal/store/snapshot

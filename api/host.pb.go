@@ -657,7 +657,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\xd4\b\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x8f\t\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
 	"\x05Start\x12\x19.forkyard.v1.StartRequest\x1a\x19.forkyard.v1.HostOutcomes\x12;\n" +
@@ -665,7 +665,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x05Fetch\x12\x19.forkyard.v1.FetchRequest\x1a\x12.forkyard.v1.Empty\x12:\n" +
 	"\x05Pause\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x129\n" +
 	"\x04Park\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x129\n" +
-	"\aOverdue\x12\x16.forkyard.v1.HostBatch\x1a\x16.forkyard.v1.HostBatch\x12<\n" +
+	"\aOverdue\x12\x16.forkyard.v1.HostBatch\x1a\x16.forkyard.v1.HostBatch\x129\n" +
+	"\vListRunning\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12<\n" +
 	"\aDestroy\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x12G\n" +
 	"\fTakeSnapshot\x12 .forkyard.v1.TakeSnapshotRequest\x1a\x15.forkyard.v1.Snapshot\x12D\n" +
 	"\bRollback\x12\x1c.forkyard.v1.RollbackRequest\x1a\x1a.forkyard.v1.GuestResponse\x12@\n" +
@@ -704,12 +705,12 @@ var file_api_host_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 	(*Outcome)(nil),               // 11: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),   // 12: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 13: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),         // 14: forkyard.v1.UpdateRequest
-	(*Target)(nil),                // 15: forkyard.v1.Target
-	(*GetRequest)(nil),            // 16: forkyard.v1.GetRequest
-	(*Empty)(nil),                 // 17: forkyard.v1.Empty
+	(*Empty)(nil),                 // 12: forkyard.v1.Empty
+	(*TakeSnapshotRequest)(nil),   // 13: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 14: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),         // 15: forkyard.v1.UpdateRequest
+	(*Target)(nil),                // 16: forkyard.v1.Target
+	(*GetRequest)(nil),            // 17: forkyard.v1.GetRequest
 	(*ImportImageRequest)(nil),    // 18: forkyard.v1.ImportImageRequest
 	(*Snapshot)(nil),              // 19: forkyard.v1.Snapshot
 	(*GuestResponse)(nil),         // 20: forkyard.v1.GuestResponse
@@ -735,37 +736,39 @@ var file_api_host_proto_depIdxs = []int32{
 	5,  // 13: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
 	5,  // 14: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
 	5,  // 15: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	5,  // 16: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	12, // 17: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	13, // 18: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	14, // 19: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	15, // 20: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	16, // 21: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	16, // 22: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	17, // 23: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 24: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	17, // 25: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	18, // 26: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 27: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	7,  // 28: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	7,  // 29: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	17, // 30: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	7,  // 31: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	7,  // 32: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	5,  // 33: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	7,  // 34: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	19, // 35: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	20, // 36: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	20, // 37: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	21, // 38: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	22, // 39: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	22, // 40: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	23, // 41: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	17, // 42: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 43: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	24, // 44: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	27, // [27:45] is the sub-list for method output_type
-	9,  // [9:27] is the sub-list for method input_type
+	12, // 16: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	5,  // 17: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	13, // 18: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	14, // 19: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	15, // 20: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	16, // 21: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	17, // 22: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	17, // 23: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	12, // 24: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	4,  // 25: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	12, // 26: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	18, // 27: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 28: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	7,  // 29: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	7,  // 30: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	12, // 31: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	7,  // 32: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	7,  // 33: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	5,  // 34: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	5,  // 35: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	7,  // 36: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	19, // 37: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	20, // 38: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	20, // 39: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	21, // 40: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	22, // 41: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	22, // 42: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	23, // 43: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	12, // 44: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	5,  // 45: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	24, // 46: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	28, // [28:47] is the sub-list for method output_type
+	9,  // [9:28] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

@@ -47,6 +47,8 @@ const (
 	HostParkProcedure = "/forkyard.v1.Host/Park"
 	// HostOverdueProcedure is the fully-qualified name of the Host's Overdue RPC.
 	HostOverdueProcedure = "/forkyard.v1.Host/Overdue"
+	// HostListRunningProcedure is the fully-qualified name of the Host's ListRunning RPC.
+	HostListRunningProcedure = "/forkyard.v1.Host/ListRunning"
 	// HostDestroyProcedure is the fully-qualified name of the Host's Destroy RPC.
 	HostDestroyProcedure = "/forkyard.v1.Host/Destroy"
 	// HostTakeSnapshotProcedure is the fully-qualified name of the Host's TakeSnapshot RPC.
@@ -87,6 +89,8 @@ type HostClient interface {
 	Park(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	// Overdue returns those of the batch's lives that are over without the time for which their owners were kept waiting here.
 	Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error)
+	// ListRunning returns the sandboxes that are here now, and needs no etcd.
+	ListRunning(context.Context, *api.Empty) (*api.HostBatch, error)
 	// Destroy kills sandboxes and then deletes their records or tombstones.
 	Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
@@ -154,6 +158,12 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+HostOverdueProcedure,
 			connect.WithSchema(hostMethods.ByName("Overdue")),
+			connect.WithClientOptions(opts...),
+		),
+		listRunning: connect.NewClient[api.Empty, api.HostBatch](
+			httpClient,
+			baseURL+HostListRunningProcedure,
+			connect.WithSchema(hostMethods.ByName("ListRunning")),
 			connect.WithClientOptions(opts...),
 		),
 		destroy: connect.NewClient[api.HostBatch, api.HostOutcomes](
@@ -234,6 +244,7 @@ type hostClient struct {
 	pause        *connect.Client[api.HostBatch, api.HostOutcomes]
 	park         *connect.Client[api.HostBatch, api.HostOutcomes]
 	overdue      *connect.Client[api.HostBatch, api.HostBatch]
+	listRunning  *connect.Client[api.Empty, api.HostBatch]
 	destroy      *connect.Client[api.HostBatch, api.HostOutcomes]
 	takeSnapshot *connect.Client[api.TakeSnapshotRequest, api.Snapshot]
 	rollback     *connect.Client[api.RollbackRequest, api.GuestResponse]
@@ -304,6 +315,15 @@ func (c *hostClient) Park(ctx context.Context, req *api.HostBatch) (*api.HostOut
 // Overdue calls forkyard.v1.Host.Overdue.
 func (c *hostClient) Overdue(ctx context.Context, req *api.HostBatch) (*api.HostBatch, error) {
 	response, err := c.overdue.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListRunning calls forkyard.v1.Host.ListRunning.
+func (c *hostClient) ListRunning(ctx context.Context, req *api.Empty) (*api.HostBatch, error) {
+	response, err := c.listRunning.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -421,6 +441,8 @@ type HostHandler interface {
 	Park(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	// Overdue returns those of the batch's lives that are over without the time for which their owners were kept waiting here.
 	Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error)
+	// ListRunning returns the sandboxes that are here now, and needs no etcd.
+	ListRunning(context.Context, *api.Empty) (*api.HostBatch, error)
 	// Destroy kills sandboxes and then deletes their records or tombstones.
 	Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	TakeSnapshot(context.Context, *api.TakeSnapshotRequest) (*api.Snapshot, error)
@@ -484,6 +506,12 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		HostOverdueProcedure,
 		svc.Overdue,
 		connect.WithSchema(hostMethods.ByName("Overdue")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostListRunningHandler := connect.NewUnaryHandlerSimple(
+		HostListRunningProcedure,
+		svc.ListRunning,
+		connect.WithSchema(hostMethods.ByName("ListRunning")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostDestroyHandler := connect.NewUnaryHandlerSimple(
@@ -568,6 +596,8 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 			hostParkHandler.ServeHTTP(w, r)
 		case HostOverdueProcedure:
 			hostOverdueHandler.ServeHTTP(w, r)
+		case HostListRunningProcedure:
+			hostListRunningHandler.ServeHTTP(w, r)
 		case HostDestroyProcedure:
 			hostDestroyHandler.ServeHTTP(w, r)
 		case HostTakeSnapshotProcedure:
@@ -625,6 +655,10 @@ func (UnimplementedHostHandler) Park(context.Context, *api.HostBatch) (*api.Host
 
 func (UnimplementedHostHandler) Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Overdue is not implemented"))
+}
+
+func (UnimplementedHostHandler) ListRunning(context.Context, *api.Empty) (*api.HostBatch, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.ListRunning is not implemented"))
 }
 
 func (UnimplementedHostHandler) Destroy(context.Context, *api.HostBatch) (*api.HostOutcomes, error) {

@@ -6,21 +6,24 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 // A gateway that has lost etcd, or all hosts, does to its calls what its crash would:
 // from one moment on they say nothing more, and end as Unavailable. Clients repeat them
 // elsewhere with their keys, and no handler has to tell what it had got done.
+// Calls to running sandboxes need no etcd, and go on without it (blind.go).
 
 const (
-	// lostAfter is when hosts freeze too, if etcd is away for everybody. So giving up costs no call that could be served.
+	// lostAfter outlasts an election in etcd.
 	lostAfter    = ledger.DefaultTerm
 	pingInterval = 250 * time.Millisecond
 	// clusterInterval is how often the gateway asks whose etcd it is.
@@ -41,6 +44,8 @@ func (g *Gateway) watchCluster(ctx context.Context) {
 	}
 }
 
+var errNoEtcd = errors.New("the gateway cannot reach etcd")
+
 var errWrongCluster = errors.New("the gateway's etcd holds another cluster, or none; restore etcd or, if it is right, restart the gateway")
 
 func (g *Gateway) watchContact(ctx context.Context) {
@@ -52,7 +57,7 @@ func (g *Gateway) watchContact(ctx context.Context) {
 		case g.wrongCluster.Load():
 			g.contact.set(errWrongCluster)
 		case g.ledger.Silence() > lostAfter:
-			g.contact.set(errors.New("the gateway cannot reach etcd"))
+			g.contact.set(errNoEtcd)
 		case time.Since(*hostHeard.Load()) > lostAfter:
 			g.contact.set(errors.New("the gateway cannot reach any host, though they are live"))
 		default:
@@ -83,6 +88,8 @@ func (g *Gateway) pingHosts(ctx context.Context, heard func()) {
 type contact struct {
 	// spell is the present or the last unbroken time in contact.
 	spell atomic.Pointer[spell]
+	// guests is the same for the Guest service, and lasts through a loss of etcd.
+	guests atomic.Pointer[spell]
 }
 
 type spell struct {
@@ -92,14 +99,44 @@ type spell struct {
 
 // set says why the gateway is out of contact, if it is. It is for one caller at a time.
 func (c *contact) set(lost error) {
-	switch last := c.spell.Load(); {
+	if advance(&c.spell, lost) {
+		slog.Warn("calls are sent away", "why", lost)
+	}
+	if errors.Is(lost, errNoEtcd) {
+		lost = nil
+	}
+	advance(&c.guests, lost)
+}
+
+// advance begins a spell or ends it, and reports whether it has done the latter.
+func advance(current *atomic.Pointer[spell], lost error) (ended bool) {
+	switch last := current.Load(); {
 	case lost == nil && (last == nil || last.Err() != nil):
 		ctx, end := context.WithCancelCause(context.Background())
-		c.spell.Store(&spell{ctx, end})
+		current.Store(&spell{ctx, end})
 	case lost != nil && last.Err() == nil:
-		slog.Warn("calls are sent away", "why", lost)
 		last.end(lost)
+		return true
 	}
+	return false
+}
+
+type contactKey struct{}
+
+// spellOf returns the spell for which a call may last, and the call's context.
+func (c *contact) spellOf(ctx context.Context, call connect.Spec) (context.Context, *spell) {
+	if strings.HasPrefix(call.Procedure, "/"+apiconnect.GuestName+"/") {
+		return context.WithValue(ctx, contactKey{}, c), c.guests.Load()
+	}
+	return ctx, c.spell.Load()
+}
+
+// checkSpell is for a call of the Guest service that needs etcd after all. It fails if the caller should turn to another gateway.
+func checkSpell(ctx context.Context) error {
+	if c, ok := ctx.Value(contactKey{}).(*contact); ok {
+		return c.spell.Load().check()
+	}
+	return nil
 }
 
 // advise tells clients to pass the gateway over while it is out of contact.
@@ -140,7 +177,8 @@ func (c *contact) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if status, ok := req.Any().(*api.StatusRequest); ok && status.Partial {
 			return next(ctx, req) // it is how an operator learns why the gateway is out of contact
 		}
-		if err := c.spell.Load().run(ctx, func(ctx context.Context) (err error) {
+		ctx, s := c.spellOf(ctx, req.Spec())
+		if err := s.run(ctx, func(ctx context.Context) (err error) {
 			res, err = next(ctx, req)
 			return err
 		}); err != nil {
@@ -158,7 +196,7 @@ func (*contact) WrapStreamingClient(next connect.StreamingClientFunc) connect.St
 // WrapStreamingHandler implements connect.Interceptor.
 func (c *contact) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		s := c.spell.Load()
+		ctx, s := c.spellOf(ctx, conn.Spec())
 		// A connection to a port, or an import, cannot carry on elsewhere once it has begun.
 		if s.Err() == nil && conn.Spec().StreamType&connect.StreamTypeClient != 0 {
 			return next(ctx, conn)

@@ -111,6 +111,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	go g.buryDead(ctx)
 	go g.watchCluster(ctx)
 	go g.watchContact(ctx)
+	go g.surveyHosts(ctx)
 	return g, prometheus.Register(fleet{g})
 }
 

@@ -20,7 +20,7 @@ type peer struct {
 	name  string
 	host  apiconnect.HostClient
 	guest apiconnect.GuestClient
-	// life ends when the incarnation is known to be dead.
+	// life ends when the incarnation is given up. If it comes back, it gets a new peer.
 	life context.Context
 	bury context.CancelFunc
 }
@@ -56,12 +56,17 @@ func (g *Gateway) buryDead(ctx context.Context) {
 		g.mu.Lock()
 		for id, p := range g.peers {
 			if status, _ := g.members.Get(id); status.State != ledger.Live {
-				p.bury()
-				g.placer.forget(id)
-				delete(g.peers, id)
+				g.buryLocked(p)
 			}
 		}
 		g.mu.Unlock()
+	}
+}
+
+func (g *Gateway) buryLocked(p *peer) {
+	if p.bury(); g.peers[p.id] == p {
+		g.placer.forget(p.id)
+		delete(g.peers, p.id)
 	}
 }
 
@@ -109,7 +114,10 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 		if !ok || p.alive() != nil {
 			guessed = false
 			g.routes.Invalidate(id)
-			record, owner, err := g.locate(ctx, id)
+			record, owner, err := g.locateUnlessRouted(ctx, id)
+			if err == nil && record == nil {
+				continue
+			}
 			if err == nil {
 				err = record.Check(target.Generation)
 			}
@@ -221,13 +229,13 @@ func (g *Gateway) follow(ctx context.Context, record *ledger.Sandbox, owner ledg
 	return record, p, err
 }
 
-// awaitFence reports whether a dead host was fenced in the usual time. Its callers would otherwise
-// hear of that only after their backoff, which counts against the 20 s of a failover.
+// awaitFence reports whether a dead host was fenced in the usual time, or came back. Its callers would
+// otherwise hear of that only after their backoff, which counts against the 20 s of a failover.
 func (g *Gateway) awaitFence(ctx context.Context, host ledger.Status) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*host.Term)
 	defer cancel()
 	for sleep(ctx, 50*time.Millisecond) == nil {
-		if _, unfenced := g.members.Get(host.ID); !unfenced {
+		if now, _ := g.members.Get(host.ID); now.State != ledger.Dead {
 			return true
 		}
 	}

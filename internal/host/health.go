@@ -78,6 +78,8 @@ func (h *Host) probeWrites() {
 func (h *Host) problems() (all []string) {
 	if !h.given.Fence.Open() {
 		all = append(all, "it cannot reach etcd, so its sandboxes are frozen")
+	} else if h.withoutEtcd() {
+		all = append(all, "it cannot reach etcd, so its sandboxes run on but cannot be saved")
 	}
 	if problem := h.disk.Problem(); problem != "" {
 		all = append(all, problem)

@@ -100,6 +100,7 @@ type Host struct {
 	resuming  *semaphore.Weighted
 	batches   batches
 	witnesses witnesses
+	term      term
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
 	// renewals counts the tries at renewing, however they ended.
@@ -163,6 +164,9 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go func() { h.die(wire.Serve(h.life, given.Listener, config.Keys.Mutual(), h.handler())) }()
 	h.given.Fence.Pulse()
 	go h.renew()
+	go h.keepEnrolled()
+	go h.extendTerm()
+	go h.outlastOtherEras()
 	go h.pulse()
 	go h.reportStalls()
 	go h.probeStore()
@@ -268,23 +272,17 @@ func (h *Host) join(ctx context.Context) (err error) {
 	}
 	h.afterRestore.Store(mark.Restored)
 	h.load.Store(h.governedLoad())
-	return h.given.Fence.Extend(sent, h.self.Term)
+	return h.beginTerm(sent, mark.Era())
 }
 
 // renew keeps the fence open for as long as etcd lets it.
 func (h *Host) renew() {
 	h.ledger.KeepRenewing(h.life, h.self, func() (*api.Load, func(error)) {
 		sent := warden.Now()
-		load := proto.CloneOf(h.load.Load())
-		load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.disk.Problem() != ""
-		load.StoreUnchecked = h.storeUnchecked.Load()
-		if h.storageShort.Load() { // the host itself is healthy
-			load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
-		}
-		return load, func(err error) {
+		return h.reportedLoad(), func(err error) {
 			switch {
 			case err == nil:
-				if err := h.given.Fence.Extend(sent, h.self.Term); err != nil {
+				if err := h.noteRenewal(sent); err != nil {
 					h.die(fmt.Errorf("fence: %w", err))
 				}
 			case errors.Is(err, ledger.ErrDead):
@@ -295,6 +293,17 @@ func (h *Host) renew() {
 			h.renewals.Add(1)
 		}
 	})
+}
+
+// reportedLoad is what a renewal says of the host. It never waits.
+func (h *Host) reportedLoad() *api.Load {
+	load := proto.CloneOf(h.load.Load())
+	load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.disk.Problem() != ""
+	load.StoreUnchecked = h.storeUnchecked.Load()
+	if h.storageShort.Load() { // the host itself is healthy
+		load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
+	}
+	return load
 }
 
 // pulse hangs if the daemon's main locks, its renewals or lazyfs do, and stops while its disk fails. The warden then starts the host afresh.

@@ -59,7 +59,7 @@ func (h *Host) guardStorage() {
 			unsaved += storageStep / 2
 		}
 		switch {
-		case !h.storageShort.Load():
+		case !h.livesOnItsGrant():
 			state = policy.StoreHasRoom
 		case unsaved+written > granted:
 			state = policy.StoreSpent
@@ -70,8 +70,13 @@ func (h *Host) guardStorage() {
 	}
 }
 
+// livesOnItsGrant reports whether the host can reserve no more of the store: it has been refused, or cannot ask.
+func (h *Host) livesOnItsGrant() bool {
+	return h.storageShort.Load() || h.self.NeedsReservations() && h.withoutEtcd()
+}
+
 func (h *Host) storageCheck() time.Duration {
-	if h.storageShort.Load() {
+	if h.livesOnItsGrant() {
 		return checkShortStorage
 	}
 	return checkStorage
@@ -110,6 +115,8 @@ func (h *Host) reserveStorage(unsaved, written uint64) bool {
 			used = storage.Stored + storage.Reserved
 		}
 		h.governor.SetStoreUsed(used)
+	} else if err == nil {
+		h.governor.SetStoreUsed(math.MaxUint64) // nor is any if etcd should go away
 	}
 	if err == nil || errors.Is(err, ledger.ErrFull) {
 		h.storageShort.Store(err != nil)

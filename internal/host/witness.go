@@ -106,7 +106,10 @@ func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(life, cancel)()
-	return h.witness(ctx, record.Rev)
+	if err := h.witness(ctx, record.Rev); err != nil {
+		return err
+	}
+	return h.awaitOtherEras(ctx)
 }
 
 func (h *Host) storeWitness() error {

@@ -68,6 +68,7 @@ func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
 	m.inStore, m.top = ledger.MarkCounts(m.names)
 	if m.Mark, err = j.ledger.GetMark(ctx); err == nil {
 		j.wrongStore.Store(m.isWrongStore())
+		j.markSeen.Store(m.isRightStore())
 	}
 	return m, err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
-// These only decide how soon a member is given up. Safety rests on fenceDelay alone.
+// These only decide how soon a member is given up. Safety rests on revoke.go alone.
 const (
 	// blindGap is the longest time between two looks at etcd that counts as
 	// silence. Beyond it the janitor was away or etcd was, and perhaps for everybody.
@@ -34,16 +34,12 @@ const (
 	lately      = 10 * time.Second
 )
 
-// fenceDelay is how long after seeing a member dead it is safe to fence it. Its
-// last term began before it was marked; the margin allows for clocks that run at
-// different rates and for the time that its warden takes to freeze.
-func fenceDelay(term time.Duration) time.Duration { return term + term/3 }
-
-// failover marks silent members dead, and fences them later. All its times are
+// failover suspects silent members, and fences them later. All its times are
 // from this process's monotonic clock.
 type failover struct {
 	ledger  *ledger.Ledger
 	members *ledger.Members
+	revoke  revoker
 	watched map[ledger.IncarnationID]*watched
 	// renews says that its janitor is a member too, so that somebody always renews.
 	renews bool
@@ -62,14 +58,17 @@ type watched struct {
 	excused time.Duration
 	// behind is for how much of that silence at least half of the hosts have been renewing.
 	behind time.Duration
-	// dead is when it was first seen so, and late when it last renewed late.
-	dead, late time.Time
+	// late is when it last renewed late.
+	late time.Time
+	// last is nil unless it is dead, and lastBeat the beat at which it was seen so. That is zero once it is marked.
+	last     *lastTerm
+	lastBeat int64
 	// It has until spared to come back from an outage. Once it has, its silence is its own again.
 	spared time.Time
 }
 
-func newFailover(l *ledger.Ledger, members *ledger.Members) *failover {
-	return &failover{ledger: l, members: members}
+func newFailover(l *ledger.Ledger, members *ledger.Members, revoke revoker) *failover {
+	return &failover{ledger: l, members: members, revoke: revoke}
 }
 
 // step acts on what is due. Every moment counts against the 20 s of a failover, so
@@ -112,16 +111,19 @@ func (f *failover) look(ctx context.Context) (again time.Duration, err error) {
 		spared := (now.Before(w.spared) && w.behind < f.patience || hushed && s.Role == ledger.Host || w.silent-w.excused < s.Term+ledger.RenewInterval) &&
 			!heard[s.Name] && w.silent < maxHush
 		switch {
-		case s.State == ledger.Dead && now.Sub(w.dead) >= fenceDelay(s.Term):
+		case s.State == ledger.Dead:
+			if left := w.last.left(s, now); left > 0 {
+				again = min(again, left)
+				continue
+			}
 			waitedOut = append(waitedOut, s)
 			slog.Info("janitor: fencing", "role", s.Role, "name", s.Name, "incarnation", s.ID)
-		case s.State == ledger.Dead:
-			again = min(again, fenceDelay(s.Term)-now.Sub(w.dead))
 		case s.State == ledger.Live && w.silent >= s.Term+ledger.RenewInterval && !spared:
 			silent, again = append(silent, s), 0
 		}
 	}
-	return again, errors.Join(f.ledger.MarkDead(ctx, silent...), f.ledger.Fence(ctx, waitedOut...))
+	f.revokeAll(ctx)
+	return again, errors.Join(f.ledger.Suspect(ctx, silent...), f.ledger.Fence(ctx, waitedOut...))
 }
 
 // standsStill reports whether nobody has renewed lately, not even this janitor. Then etcd answers reads and takes no writes,
@@ -157,9 +159,12 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 			w = new(watched)
 		}
 		watching[s.ID] = w
+		if s.State == ledger.Live || s.Beat != w.lastBeat { // it may have renewed, and its wait begins again
+			w.last = nil
+		}
 		switch {
-		case s.State == ledger.Dead && w.dead.IsZero():
-			w.dead = now
+		case s.State == ledger.Dead && w.last == nil:
+			w.last, w.lastBeat = new(lastTerm), s.Beat
 			slog.Warn("janitor: a member is dead", "role", s.Role, "name", s.Name, "incarnation", s.ID)
 		case s.Beat == w.beat:
 			w.silent += min(gap, blindGap)

@@ -74,6 +74,8 @@ type Janitor struct {
 	stranded atomic.Bool
 	// wrongStore says that the store lacked the cluster's mark when that was last read.
 	wrongStore atomic.Bool
+	// markSeen says that it had it.
+	markSeen atomic.Bool
 	// storeUnchecked says that checkStore has not succeeded since the janitor last registered.
 	storeUnchecked atomic.Bool
 	// lifecycleProblem is set while a rule of the bucket can destroy saved state.
@@ -139,7 +141,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("probing the store", probeInterval, 0, j.probeStore)
 	every("the bucket's rules", lifecycleInterval, 0, j.checkLifecycle)
 	every("the bucket's old versions", purgeInterval, restFactor, j.chore(&j.purging, j.purgeVersions))
-	failover := newFailover(j.ledger, j.members)
+	failover := newFailover(j.ledger, j.members, j.revoke)
 	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
 		err := failover.step(ctx)
@@ -153,6 +155,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.chore(&j.forgetting, (&history{ledger: j.ledger}).checkedStep))
+	every("sweeping terms", historyInterval, 0, j.ifFirst(j.sweepTerms()))
 	every("marking the store", expiryInterval, 0, j.ifFirst(j.markNewStore()))
 	every("collection", collectInterval, restFactor, j.ifFirst(j.collectInBackground()))
 	every("compaction", compactInterval, restFactor, j.ifFirst(j.compactInBackground))
@@ -226,11 +229,15 @@ func (j *Janitor) load() *api.Load {
 func (j *Janitor) probeStore(ctx context.Context) error {
 	err := blob.Probe(ctx, j.store)
 	j.stranded.Store(err != nil)
-	if err == nil && (j.storeUnchecked.Load() || j.wrongStore.Load()) { // which may have been accepted since
-		ctx, cancel := context.WithTimeout(ctx, blob.ProbeTimeout)
-		defer cancel()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, blob.ProbeTimeout)
+	defer cancel()
+	if j.storeUnchecked.Load() || j.wrongStore.Load() { // which may have been accepted since
 		return j.checkStore(ctx)
 	}
+	_, err = j.readMarks(ctx) // so that a failover need not
 	return err
 }
 

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -80,9 +82,10 @@ func (p *process) register(role ledger.Role, renewed func(sent time.Time)) (*led
 func runHost(p *process) {
 	h := &simHost{process: p, copies: map[string]*liveCopy{}}
 	var err error
-	if h.inc, err = p.register(ledger.Host, func(sent time.Time) { p.locked(func() { h.deadline = sent.Add(simTerm) }) }); err != nil {
+	if h.inc, err = p.register(ledger.Host, h.prolong); err != nil {
 		return
 	}
+	go h.extend(time.Duration(1 + p.rand.Int64N(int64(ledger.RenewInterval))))
 	p.locked(func() { p.hosts = append(p.hosts, h) })
 	for p.ctx.Err() == nil {
 		switch n := p.rand.IntN(12); {
@@ -100,6 +103,54 @@ func runHost(p *process) {
 			p.do("takeover", func(ctx context.Context) error { return h.claim(ctx, false) })
 		}
 	}
+}
+
+func (h *simHost) prolong(sent time.Time) {
+	h.locked(func() {
+		if until := sent.Add(simTerm); until.After(h.deadline) {
+			h.deadline = until
+		}
+	})
+}
+
+// extend turns to the store whenever a renewal is late, and looks after its enrolment once that has been refused.
+func (h *simHost) extend(offset time.Duration) {
+	ctx := context.WithValue(h.ctx, taskKey{}, true)
+	enrolment := h.ledger.NewEnrolment(&cachingProxy{Store: h.store}, h.inc.ID, 0)
+	kept := false
+	for time.Sleep(offset); ctx.Err() == nil; time.Sleep(ledger.RenewInterval/2 + 1) {
+		sent, late := time.Now(), false
+		h.locked(func() { late = time.Until(h.deadline) < simTerm/2 })
+		if !late {
+			kept = kept || enrolment.Keep(ctx, func(ctx context.Context) error { return h.ledger.Renew(ctx, h.inc, nil) }) == nil
+		} else if kept = enrolment.Extend(ctx) == nil; kept {
+			h.prolong(sent)
+			h.locked(func() { h.counts["extensions"]++ })
+		}
+	}
+}
+
+// A cachingProxy answers with the last listing that had no revocation, at every other time that one has.
+type cachingProxy struct {
+	blob.Store
+	kept []string
+	hits int
+}
+
+func (c *cachingProxy) List(ctx context.Context, prefix string, fn func(blob.Info) error) error {
+	names, err := blob.Names(ctx, c.Store, prefix)
+	if err != nil {
+		return err
+	}
+	if !strings.Contains(strings.Join(names, " "), "revoked") {
+		c.kept = names
+	} else if c.hits++; c.hits%2 == 1 {
+		names = c.kept
+	}
+	for _, name := range names {
+		err = errors.Join(err, fn(blob.Info{Name: name}))
+	}
+	return err
 }
 
 func (h *simHost) run(id string, c *liveCopy) {
@@ -257,6 +308,16 @@ func (w *world) killAHost() {
 	})
 }
 
+// cutAHostFromEtcd leaves it the store, for about as long as it takes to fence it.
+func (w *world) cutAHostFromEtcd() {
+	w.locked(func() {
+		if running := slices.DeleteFunc(slices.Clone(w.hosts), func(h *simHost) bool { return h.ctx.Err() != nil }); len(running) > 0 {
+			busiest := slices.MaxFunc(running, func(a, b *simHost) int { return len(a.copies) - len(b.copies) })
+			busiest.noEtcd = time.Now().Add(simTerm + time.Duration(w.rand.Int64N(int64(4*simTerm))))
+		}
+	})
+}
+
 func runGateway(p *process) {
 	members := p.ledger.NewMembers()
 	p.ledger.BatchBytes = 1100 // two children
@@ -367,14 +428,19 @@ func runJanitor(p *process) {
 }
 
 func runFailover(p *process) {
-	f := newFailover(p.ledger, p.ledger.NewMembers())
+	j := must(New(Config{Ledger: p.ledger, Store: p.store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
+	// A revocation outlives the step that began it.
+	f := newFailover(p.ledger, j.members, func(_ context.Context, ids []ledger.IncarnationID, revoked func(ledger.IncarnationID)) error {
+		time.Sleep(1) // so that a seed repeats
+		return j.revoke(context.WithValue(p.ctx, taskKey{}, true), ids, revoked)
+	})
 	for p.ctx.Err() == nil {
 		time.Sleep(failoverInterval / 2)
 		p.do("failover", func(ctx context.Context) error {
 			// Suspicion may be wrong at any time, and must not matter.
 			if p.faults > 0 && p.rand.IntN(40) == 0 {
 				if s, err := pick(p, f.members.List()); err == nil && s.State == ledger.Live {
-					return p.ledger.MarkDead(ctx, s)
+					return []func(context.Context, ...ledger.Status) error{p.ledger.MarkDead, p.ledger.Suspect}[p.rand.IntN(2)](ctx, s)
 				}
 			}
 			return f.step(ctx)

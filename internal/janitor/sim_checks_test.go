@@ -164,7 +164,7 @@ func (w *world) checkTheEnd() {
 	t, ctx, l := w.t, w.t.Context(), w.truth
 	j := must(New(Config{Ledger: l, Store: w.bucket, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
 	j.chunks = func() (snapshot.Reader, error) { return direct{w.bucket}, nil }
-	failover, tidier := newFailover(l, j.members), &tidier{ledger: l, clock: j.clock}
+	failover, tidier := newFailover(l, j.members, j.revoke), &tidier{ledger: l, clock: j.clock}
 	for check(t, failover.step(ctx)); len(j.members.List()) > 0; time.Sleep(blindGap) {
 		check(t, failover.step(ctx))
 	}

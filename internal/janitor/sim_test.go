@@ -14,6 +14,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/cryptotest"
@@ -50,6 +51,7 @@ type process struct {
 	op     string    // what its main loop is doing
 	calls  int       // how many calls that has made
 	cutOff time.Time // until then its calls go nowhere
+	noEtcd time.Time // and until then those to etcd
 }
 
 // A call is a request on its way.
@@ -232,7 +234,9 @@ func (w *world) step() {
 	slices.SortStableFunc(w.pending, func(a, b *call) int {
 		return cmp.Or(cmp.Compare(a.from.name, b.from.name), cmp.Compare(a.what, b.what))
 	})
-	ready := slices.DeleteFunc(slices.Clone(w.pending), func(c *call) bool { return c.due.After(now) || c.from.cutOff.After(now) })
+	ready := slices.DeleteFunc(slices.Clone(w.pending), func(c *call) bool {
+		return c.due.After(now) || c.from.cutOff.After(now) || c.from.noEtcd.After(now) && strings.HasPrefix(c.what, "fy/")
+	})
 	if len(ready) == 0 {
 		w.mu.Unlock()
 		return
@@ -330,6 +334,9 @@ func simulate(t *testing.T, seed uint64, faults float64, crash *crash) *world {
 		for step := 0; step < simSteps && !t.Failed(); step++ {
 			if step == simSteps/5 {
 				w.killAHost()
+			}
+			if step == simSteps/4 && faults > 0 {
+				w.cutAHostFromEtcd()
 			}
 			w.step()
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -63,7 +64,12 @@ type Incarnation struct {
 	witnessed int64
 	// abandoned has uploads that could not be closed, for Renew to close.
 	abandoned []pack.UploadID
+	// capped says that the store had a capacity at its last Reserve.
+	capped atomic.Bool
 }
+
+// NeedsReservations reports whether the store had a capacity at inc's last Reserve.
+func (inc *Incarnation) NeedsReservations() bool { return inc.capped.Load() }
 
 // State is how far an incarnation's life has gone.
 type State uint8
@@ -72,9 +78,9 @@ type State uint8
 const (
 	// Fenced runs nothing any more. So does every incarnation that has no record.
 	Fenced State = iota
-	// Dead can neither renew nor commit, but its last term may not be over.
+	// Dead has been given up, but its last term may not be over. Unless it is only Suspected, it can neither renew nor commit.
 	Dead
-	// Live has not been marked dead.
+	// Live has not been given up.
 	Live
 )
 
@@ -85,6 +91,8 @@ type Status struct {
 	ID IncarnationID
 	Member
 	State State
+	// Suspected says that it is Dead only until it next renews (suspects.go). A view without loads has it as Live.
+	Suspected bool
 	// Load is from its last renewal, and Beat rises with each.
 	Load *api.Load
 	Beat int64
@@ -237,20 +245,26 @@ func fence(id IncarnationID) *change {
 	ch := &change{hints: []string{rosterKey}}
 	ch.delete(memberPrefix + string(id))
 	ch.delete(beatPrefix + string(id))
+	ch.delete(suspectPrefix + string(id))
 	return ch
 }
 
 // MarkDead marks members dead, as they were read with their loads. It passes over
 // those that have renewed or changed since.
-func (l *Ledger) MarkDead(ctx context.Context, members ...Status) (err error) {
+func (l *Ledger) MarkDead(ctx context.Context, members ...Status) error {
+	outcomes, err := l.markEachDead(ctx, members)
+	return errors.Join(err, unlessConflict(outcomes))
+}
+
+func (l *Ledger) markEachDead(ctx context.Context, members []Status) (outcomes []error, err error) {
 	changes := make([]*change, len(members))
 	for i, s := range members {
 		if changes[i], err = markDead(s); err != nil {
-			return err
+			return nil, err
 		}
 		changes[i].require(kv.Unchanged(beatPrefix+string(s.ID), s.Beat), ErrConflict)
 	}
-	return unlessConflict(l.applyEach(ctx, changes))
+	return l.applyEach(ctx, changes), nil
 }
 
 func markDead(s Status) (*change, error) {
@@ -262,17 +276,17 @@ func markDead(s Status) (*change, error) {
 	return ch, err
 }
 
-// Fence lets others take the members' sandboxes. The caller must have read each
-// as Dead, and then waited out its Term and a margin.
+// Fence lets others take the members' sandboxes. The caller must have read each as Dead, revoked it if it
+// Extends, and then waited for FenceDelay. It passes over suspects that have renewed since they were read.
 func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
-	changes := make([]*change, len(members))
-	for i, s := range members {
-		if changes[i] = fence(s.ID); s.State != Dead {
+	for _, s := range members {
+		if s.State != Dead {
 			return invalid("incarnation %s is %v", s.ID, s.State)
 		}
 	}
-	if len(members) == 0 {
-		return nil
+	members, err := l.convict(ctx, members)
+	if err != nil || len(members) == 0 {
+		return err
 	}
 	// The dead can open no more, so a fenced incarnation never has an upload.
 	if err := l.closeOrphanedUploads(ctx); err != nil {
@@ -282,7 +296,9 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 	if err := present.Refresh(ctx); err != nil {
 		return err
 	}
+	changes := make([]*change, len(members))
 	for i, s := range members {
+		changes[i] = fence(s.ID)
 		noteMissing(changes[i], s, present.List())
 	}
 	return errors.Join(l.applyEach(ctx, changes)...)
@@ -290,11 +306,15 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 
 // GetMember returns an incarnation's status, without its load.
 func (l *Ledger) GetMember(ctx context.Context, id IncarnationID) (Status, error) {
-	found, err := getAll(ctx, l, memberPrefix, []string{string(id)}, decodeStatus)
-	if len(found) == 0 {
+	res, err := l.read(ctx, kv.Get(memberPrefix+string(id)), kv.Get(beatPrefix+string(id)).Keys(), kv.Get(suspectPrefix+string(id)))
+	if err != nil || res.Replies[0].One().Rev == 0 {
 		return Status{ID: id}, err
 	}
-	return found[0], nil
+	s, err := decodeStatus(res.Replies[0].One())
+	if beat := res.Replies[1].One().Rev; beat != 0 {
+		s.noteBeat(beat, decodeSuspicions(res.Replies[2].Pairs))
+	}
+	return s, err
 }
 
 // fencedOwners returns which of the records' incarnations are fenced.

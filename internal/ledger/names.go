@@ -19,7 +19,7 @@ const nameWatch = DefaultTerm + RenewInterval
 // rivals lists the live incarnations with m's name. One at m's own address is gone, as m holds the port.
 func rivals(view *Members, m Member) (found []Status) {
 	for _, s := range view.List() {
-		if s.State == Live && s.Role == m.Role && s.Name == m.Name && s.Address != m.Address {
+		if (s.State == Live || s.Suspected) && s.Role == m.Role && s.Name == m.Name && s.Address != m.Address {
 			found = append(found, s)
 		}
 	}

@@ -118,7 +118,7 @@ func (s *Sandbox) API(host Status) *api.Sandbox {
 	if s.mortal() {
 		out.Expires = timestamp(s.Expires)
 	}
-	if s.Failed != nil || s.WentBack() || !s.Paused() && host.State != Live {
+	if s.Failed != nil || s.WentBack() || !s.Paused() && host.State == Fenced {
 		out.State = api.Sandbox_LOST
 	}
 	return out

@@ -83,8 +83,11 @@ func (l *Ledger) GetStorage(ctx context.Context) (Storage, error) {
 func (l *Ledger) Reserve(ctx context.Context, inc *Incarnation, unsaved, written uint64) error {
 	key := reservationPrefix + string(inc.ID)
 	res, err := l.read(ctx, kv.Get(capacityKey), kv.Get(key))
-	if err != nil || res.Replies[0].One().Rev == 0 {
+	if err != nil {
 		return err
+	}
+	if inc.capped.Store(res.Replies[0].One().Rev != 0); !inc.capped.Load() {
+		return nil
 	}
 	var old recordpb.Reservation
 	if err := unmarshal(res.Replies[1].One(), &old); err != nil {

@@ -29,6 +29,8 @@ type view struct {
 	list    []Status
 	index   map[IncarnationID]int
 	missing []string
+	// suspicions has the beat at which each member was last suspected.
+	suspicions map[IncarnationID]int64
 }
 
 // WatchMembers returns a view with loads, which is refreshed twice a second
@@ -76,18 +78,20 @@ func (m *Members) Refresh(ctx context.Context) error {
 	res, err := m.ledger.retry(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Unchanged(rosterKey, old.roster)},
 		Then: beats,
-		Else: append(slices.Clone(beats), kv.Get(rosterKey), readMembers(), kv.Prefix(missingPrefix).Keys(), kv.Get(levelKey)),
+		Else: append(slices.Clone(beats), kv.Get(rosterKey), readMembers(), kv.Prefix(missingPrefix).Keys(), kv.Get(levelKey), kv.Prefix(suspectPrefix)),
 	})
 	if err != nil {
 		return err
 	}
 	next := &view{rev: res.Rev, roster: old.roster, at: time.Now(), renewed: old.renewed, list: old.list, index: old.index, missing: old.missing}
+	next.suspicions = old.suspicions
 	if !res.Succeeded {
 		if err := next.setRoster(res.Replies[len(beats)].One(), res.Replies[len(beats)+1].Pairs); err != nil {
 			return err
 		}
 		next.setMissing(res.Replies[len(beats)+2].Pairs)
 		m.ledger.noteLevel(res.Replies[len(beats)+3].One())
+		next.suspicions = decodeSuspicions(res.Replies[len(beats)+4].Pairs)
 	}
 	m.ledger.lanes.members.Store(int64(len(next.list)))
 	if m.loads {
@@ -128,12 +132,13 @@ func (v *view) setBeats(old *view, beats []kv.Pair) error {
 			continue
 		}
 		s := &v.list[i]
+		s.noteBeat(p.Rev, v.suspicions)
 		j, known := old.index[s.ID]
 		if known && old.list[j].Beat == p.Rev {
-			s.Load, s.Beat, s.Heard = old.list[j].Load, p.Rev, old.list[j].Heard
+			s.Load, s.Heard = old.list[j].Load, old.list[j].Heard
 			continue
 		}
-		s.Load, s.Beat, s.Heard = new(api.Load), p.Rev, v.at
+		s.Load, s.Heard = new(api.Load), v.at
 		if err := unmarshal(p, s.Load); err != nil {
 			return err
 		}

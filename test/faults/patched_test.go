@@ -122,7 +122,7 @@ var plants = []struct {
 			if err := r.copyIn(`},
 	}},
 	{"no fencing wait", check.OnePlace, func(t *trial) { t.failover(rig.NoEtcd, t.rig.Hosts[0]) }, []patch{
-		{"internal/janitor/failover.go", "return term + term/3", "return 0"},
+		{"internal/ledger/suspects.go", "return term + term/3", "return 0"},
 		{"internal/janitor/failover.go", "w.silent >= s.Term+ledger.RenewInterval &&", "w.silent >= 6*time.Second &&"},
 		// Takeover ignores the term. A longer one makes sure that the copies overlap however slow the machine is.
 		{"internal/ledger/members.go", "= 5 * time.Second", "= 20 * time.Second"},

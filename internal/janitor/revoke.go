@@ -1,0 +1,93 @@
+package janitor
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// A lastTerm is that of a member that has been seen dead, at one beat.
+type lastTerm struct {
+	// began is no earlier than the term did. It is nil while the member can still extend it.
+	began atomic.Pointer[time.Time]
+	tries int
+}
+
+const (
+	// revokeEvery is how many looks pass between tries at a revocation, once as many have been made.
+	revokeEvery   = 8
+	revokeTimeout = time.Minute
+)
+
+// left returns how long it is until s may be fenced, or how soon to ask again. s was read before now.
+func (term *lastTerm) left(s ledger.Status, now time.Time) time.Duration {
+	if !s.Extends() {
+		term.began.CompareAndSwap(nil, &now)
+	}
+	if began := term.began.Load(); began != nil {
+		return ledger.FenceDelay(s.Term) - now.Sub(*began)
+	}
+	return failoverInterval
+}
+
+// revokeAll begins a try at those that can still extend their terms. Tries overlap, and each writes a name
+// of its own, so one soon misses a storage node that is silent.
+func (f *failover) revokeAll(ctx context.Context) {
+	terms := map[ledger.IncarnationID]*lastTerm{}
+	for id, w := range f.watched {
+		if term := w.last; term != nil && term.began.Load() == nil {
+			if term.tries++; term.tries < revokeEvery || term.tries%revokeEvery == 0 {
+				terms[id] = term
+			}
+		}
+	}
+	if len(terms) == 0 {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
+		defer cancel()
+		err := f.revoke(ctx, slices.Collect(maps.Keys(terms)), func(id ledger.IncarnationID) { terms[id].began.CompareAndSwap(nil, new(time.Now())) })
+		if err != nil {
+			slog.Warn("janitor: no host can be fenced until its term is revoked in the store", "err", err)
+		}
+	}()
+}
+
+// A revoker is ledger.Revoke on the store in which hosts enrol.
+type revoker func(ctx context.Context, ids []ledger.IncarnationID, revoked func(ledger.IncarnationID)) error
+
+func (j *Janitor) revoke(ctx context.Context, ids []ledger.IncarnationID, revoked func(ledger.IncarnationID)) error {
+	if !j.markSeen.Load() {
+		switch m, err := j.readMarks(ctx); {
+		case err != nil:
+			return err
+		case m.stored == 0: // no host enrols before the store has a mark
+			for _, id := range ids {
+				revoked(id)
+			}
+			return nil
+		case !m.isRightStore():
+			return errWrongStore
+		}
+	}
+	return ledger.Revoke(ctx, j.store, ids, revoked)
+}
+
+func (m marks) isRightStore() bool { return m.stored > 0 && m.top >= m.stored }
+
+// sweepTerms returns a task that removes from the store what hosts that have gone have left of their terms.
+func (j *Janitor) sweepTerms() func(context.Context) error {
+	sweeper := &ledger.TermSweeper{Ledger: j.ledger, Store: j.store}
+	return func(ctx context.Context) error {
+		if !j.markSeen.Load() {
+			return nil
+		}
+		return sweeper.Sweep(ctx)
+	}
+}
