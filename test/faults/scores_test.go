@@ -64,13 +64,14 @@ func grade(boxes []*load.Box, commands []graded, meanwhile func()) int {
 	return int(interrupted.Load())
 }
 
-// gradeThroughEtcdOutage freezes commands for longer than their deadlines.
+// gradeThroughEtcdOutage freezes commands for longer than their deadlines. Their host has no store to extend its term in.
 func (t *trial) gradeThroughEtcdOutage() (interrupted int) {
 	commands := append(variants("for i in $(seq 16); do sleep 0.5; done; echo ok", 15*time.Second), endless)
 	b, snapshot := t.prepare(t.rig.Hosts[0], false)
 	defer b.Prove()
 	return grade(t.create(snapshot, len(commands), t.rig.Hosts[0], nil), commands, func() {
 		var wg sync.WaitGroup
+		wg.Go(func() { t.inject(rig.NoStore, t.rig.Hosts[0], func() { time.Sleep(20 * time.Second) }) })
 		for _, member := range t.rig.Etcd {
 			wg.Go(func() { t.inject(rig.CutOff, member, func() { time.Sleep(20 * time.Second) }) })
 		}

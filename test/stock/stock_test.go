@@ -111,8 +111,9 @@ func TestFence(t *testing.T) {
 	box := create(t, nil)
 	sh(t, box, `while sleep 0.1; do echo ${EPOCHREALTIME/./} >>/ticks; done >/dev/null 2>&1 &
 		until [[ -s /ticks ]]; do sleep 0.1; done`)
-	onGuest(t, "systemctl kill -s STOP test-etcd")
-	resume := sync.OnceFunc(func() { onGuest(t, "systemctl kill -s CONT test-etcd") })
+	// Without that directory the store takes no writes, so the host cannot extend its term there either.
+	onGuest(t, "mv /srv/store/.partial /srv/store/.aside; systemctl kill -s STOP test-etcd")
+	resume := sync.OnceFunc(func() { onGuest(t, "systemctl kill -s CONT test-etcd; mv /srv/store/.aside /srv/store/.partial") })
 	defer resume()
 	eventually(t, "the sandboxes are frozen", func() bool {
 		return strings.Contains(onGuest(t, "cat "+hostGroup+"/forkyard-*/sandboxes/cgroup.events"), "frozen 1")

@@ -259,9 +259,11 @@ class Cluster:
         return next(p for p in children(self.pid(host)) if Path(f"/proc/{p}/cmdline").read_text().endswith(ending))
 
     def fence(self, host, seconds):
-        """Stops etcd, which `up` embeds, until the host has frozen its sandboxes and for that many seconds more."""
+        """Stops etcd and the store's writes, until the host has frozen its sandboxes and for that many seconds more."""
         froze, thawed = (self.log(host).count(word) for word in ("freezing its", "thawing its"))
-        with stopped(self.up.pid):
+        partial = self.dir / "store" / ".partial"  # every write begins there
+        with contextlib.ExitStack() as mend, stopped(self.up.pid):  # it embeds etcd
+            mend.callback(partial.rename(partial.with_name(".aside")).rename, partial)
             until(lambda: self.log(host).count("freezing its") > froze, "the fence", 20)
             time.sleep(seconds)
         until(lambda: self.log(host).count("thawing its") > thawed, "the thaw", 20)
