@@ -188,7 +188,7 @@ func (h *Host) startLocked(ctx, life context.Context, b *box, beforeRunning func
 		return err
 	}
 	defer func() { <-h.working }()
-	if err := h.mayAnswer(ctx); err != nil {
+	if err := h.mayUseRecords(ctx); err != nil {
 		return err
 	}
 	options := startOptions(b.record)
@@ -409,6 +409,9 @@ func (h *Host) outcomeLocked(b *box, err error) *api.Outcome {
 
 // withBoxes calls fn with the boxes of ids locked and their records read.
 func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) error) error {
+	if err := h.mayUseRecords(ctx); err != nil {
+		return err
+	}
 	boxes, err := h.lock(ctx, ids...)
 	if err != nil {
 		return err

@@ -96,7 +96,7 @@ func (h *Host) awaitReserved(ctx context.Context) error {
 		if asOf := h.reservedAsOf.Load(); asOf != nil && asOf.After(began) {
 			return nil
 		}
-		if err := cmp.Or(h.storageRefusal(), h.mayAnswer(ctx)); err != nil {
+		if err := cmp.Or(h.storageRefusal(), h.mayUseRecords(ctx)); err != nil {
 			return err
 		}
 		if !sleep(ctx, checkShortStorage) {

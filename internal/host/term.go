@@ -52,6 +52,17 @@ func (h *Host) sinceRenewal() time.Duration {
 // withoutEtcd reports whether only the store can be keeping the fence open.
 func (h *Host) withoutEtcd() bool { return h.sinceRenewal() >= h.self.Term }
 
+// mayUseRecords is mayAnswer for work that rests on etcd's records, and so needs a term that etcd has granted.
+// An etcd that answers after an outage may be a restored one, which only a renewal shows.
+func (h *Host) mayUseRecords(ctx context.Context) error {
+	for began := time.Now(); h.withoutEtcd(); {
+		if time.Since(began) > fenceWait || !sleep(ctx, fenceWait/40) {
+			return api.Errorf(api.Unavailable, "host %s cannot reach etcd", h.config.Name)
+		}
+	}
+	return h.mayAnswer(ctx)
+}
+
 // keepEnrolled also clears what a suspicion has left in the store, as soon as etcd answers again.
 func (h *Host) keepEnrolled() {
 	var kept time.Time

@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+func TestCommandsGoOnWhileEtcdIsAway(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	ctx := t.Context()
+	box, other := must(c.Create(ctx, "base"))(t), must(c.Create(ctx, "base"))(t)
+	sh(t, box, "while sleep 0.2; do :; done >&- 2>&- &")
+	sh(t, other, "echo kept >/note")
+	eventually(t, "the host has enrolled", func() bool {
+		return len(must(filepath.Glob(filepath.Join(c.Dir, "store/*/term/*/enrolled-*")))(t)) > 0
+	})
+	// A new gateway knows no routes.
+	old := c.PID("gateway")
+	check(t, syscall.Kill(old, syscall.SIGKILL))
+	eventually(t, "the gateway has ended", func() bool { return !clustertest.Alive(old) })
+	must(c.Status(ctx, true))(t)
+
+	etcd := c.Processes()[0]
+	check(t, syscall.Kill(etcd, syscall.SIGSTOP))
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer syscall.Kill(etcd, syscall.SIGCONT)
+	waiting.Go(func() {
+		snap, err := box.Snapshot(ctx)
+		if err == nil {
+			_, err = snap.Fork(ctx, 1, client.Options{})
+		}
+		if err != nil {
+			t.Errorf("a snapshot and a fork that had to wait: %v", err)
+		}
+	})
+	wantOutput(t, box, "sleep 8; echo through", "through")
+	wantOutput(t, box, "echo again", "again")
+	wantOutput(t, c.Sandbox(other.ID), "cat /note", "kept") // this handle knows no host
+}
