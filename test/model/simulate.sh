@@ -42,7 +42,7 @@ plant() {
 run_bugs() {
 	plant "the collector ignores open uploads" ledger/roots.go 's/held || r.Uploads\[id.Upload\]/held/'
 	plant "the collector lists after reading roots" janitor/collect.go 's/^\tdeleted = listing{}/\tpacks, _ = j.list(ctx)\n&/'
-	plant "roots are read at several revisions" ledger/shards.go 's/r.shards(ctx, roots.Rev,/r.shards(ctx, 0,/'
+	plant "roots are read at several revisions" ledger/shards.go 's/r.shards(ctx, roots.Rev)/r.shards(ctx, 0)/'
 	plant "a shard that has changed is not read again" ledger/shards.go 's/s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value)/s != nil/'
 	plant "running packs are no root" ledger/roots.go 's/:= r.packs(),/:= RootOf(r).Packs,/'
 	plant "no fencing wait" ledger/suspects.go 's/return term + term\/3/return 0/'
