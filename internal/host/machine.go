@@ -35,6 +35,7 @@ type Given struct {
 	Cores    int
 	Listener net.Listener
 	Fence    Fence
+	Lineage  warden.Lineage
 	Whole    interface{ Usage() (cgroup.Usage, error) }
 	Ceiling  interface{ Kill(context.Context) error }
 }

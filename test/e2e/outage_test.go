@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"context"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -43,4 +46,32 @@ func TestCommandsGoOnWhileEtcdIsAway(t *testing.T) {
 	wantOutput(t, box, "sleep 8; echo through", "through")
 	wantOutput(t, box, "echo again", "again")
 	wantOutput(t, c.Sandbox(other.ID), "cat /note", "kept") // this handle knows no host
+}
+
+// No janitor runs, so the loss cannot be known by waiting out a term.
+func TestACrashIsKnownAsSoonAsItsHostIsBack(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	box := must(c.Create(t.Context(), "base"))(t)
+	janitor := c.PID("janitor")
+	check(t, syscall.Kill(janitor, syscall.SIGSTOP))
+	defer syscall.Kill(janitor, syscall.SIGCONT)
+	for _, part := range []string{"daemon", "lazyfs"} {
+		sh(t, box, "touch /unsaved; sleep 1000 >&- 2>&- &")
+		pid, processes := c.Part("host0", part), clustertest.Watch(clustertest.Descendants(c.Part("host0", "daemon")))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var crashed time.Time
+		_, err := box.Exec(ctx, &api.ExecRequest{Script: "sleep 1000"}, client.Output{Started: func(*api.Started) {
+			crashed = time.Now()
+			syscall.Kill(pid, syscall.SIGKILL)
+		}})
+		wantKind(t, "a command under a crash of "+part, err, api.SandboxLost)
+		t.Logf("a crash of %s was known after %v", part, time.Since(crashed))
+		if left := processes(); len(left) > 0 {
+			t.Errorf("processes %v have outlived the loss", left)
+		}
+		check(t, box.Resume(ctx))
+		wantOutput(t, box, "ls /unsaved || echo gone", "gone")
+	}
 }

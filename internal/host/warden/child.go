@@ -24,6 +24,7 @@ type Daemon struct {
 	Control  *os.File
 	Fence    *Fence
 	Keeper   *Keeper
+	Lineage  Lineage
 	Listener net.Listener
 	// Ceiling holds the sandboxes, Services the host's own processes, and Whole both.
 	Ceiling, Services, Whole *cgroup.Group
@@ -31,10 +32,10 @@ type Daemon struct {
 
 // InheritDaemon takes over what the warden handed to this process.
 func InheritDaemon() (*Daemon, error) {
-	files := inherit(4)
+	files := inherit(5)
 	defer files[3].Close()
 	defer files[2].Close()
-	d := &Daemon{Control: files[0], Keeper: &Keeper{}}
+	d := &Daemon{Control: files[0], Keeper: &Keeper{}, Lineage: Lineage{files[4]}}
 	var errs [6]error
 	d.Ceiling, errs[0] = cgroup.Open(os.Getenv(ceilingVariable))
 	d.Whole, errs[1] = cgroup.Open(os.Getenv(wholeVariable))

@@ -78,9 +78,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	// The name is fixed so that whatever a killed warden left behind is found.
 	name := fmt.Sprintf("forkyard-%.6x", sha256.Sum256([]byte(config.Dir)))
+	lineage, err := newLineage()
+	if err != nil {
+		return err
+	}
+	defer lineage.Close()
 	for {
 		started := time.Now()
-		err := live(ctx, config, own, name)
+		err := live(ctx, config, own, name, lineage)
 		if ctx.Err() != nil || errors.Is(err, errSetUp) || errors.Is(err, errQuit) {
 			return err
 		}
@@ -124,7 +129,7 @@ func lockDir(dir string) (*os.File, error) {
 func MountDir(dir string) string { return filepath.Join(dir, "mnt") }
 
 // live runs one incarnation, from nothing to nothing.
-func live(ctx context.Context, config Config, own *cgroup.Group, name string) (err error) {
+func live(ctx context.Context, config Config, own *cgroup.Group, name string, lineage *os.File) (err error) {
 	groups, err := replaceGroups(own, name, config)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSetUp, err)
@@ -175,7 +180,7 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string) (e
 	if err != nil {
 		return err
 	}
-	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper})
+	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper, lineage})
 	if err != nil {
 		return err
 	}
