@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -97,7 +98,7 @@ func TestDrainOfARestartedHost(t *testing.T) {
 			t.Errorf("%s: the drain succeeded, and its sandbox is still %v on %s", what, info.State, info.Host)
 		}
 	}
-	crash(t, c, "host0")
+	check(t, syscall.Kill(c.PID("host0"), syscall.SIGKILL)) // under the same warden, the next daemon would retire the last at once
 	for len(statesOf(ctx, t, c, "host0")) < 2 {
 		time.Sleep(50 * time.Millisecond)
 	}

@@ -29,7 +29,7 @@ func TestRetries(t *testing.T) {
 	}
 
 	t.Run("a crashed daemon gets no children", func(t *testing.T) {
-		syscall.Kill(c.Part("host1", "daemon"), syscall.SIGKILL)
+		syscall.Kill(c.PID("host1"), syscall.SIGKILL) // with its warden, or the next daemon would retire it
 		for incarnations := 0; incarnations < 3; time.Sleep(10 * time.Millisecond) {
 			incarnations = len(must(c.Status(ctx, true))(t).Hosts)
 		}
