@@ -385,7 +385,9 @@ type HostBatch struct {
 	// For Resume: what starting them all writes to the disk.
 	OpenFileBytes uint64 `protobuf:"varint,69,opt,name=open_file_bytes,json=openFileBytes,proto3" json:"open_file_bytes,omitempty"`
 	// For Overdue and Pause: the times to live that have run out, by id. A sandbox that has been renewed since is not paused.
-	Lives         map[string]*Life `protobuf:"bytes,65,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Lives map[string]*Life `protobuf:"bytes,65,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For Pause: how long it is until the call is given up.
+	Deadline      *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *HostBatch) GetOpenFileBytes() uint64 {
 func (x *HostBatch) GetLives() map[string]*Life {
 	if x != nil {
 		return x.Lives
+	}
+	return nil
+}
+
+func (x *HostBatch) GetDeadline() *durationpb.Duration {
+	if x != nil {
+		return x.Deadline
 	}
 	return nil
 }
@@ -634,7 +643,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\x8b\x04\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc3\x04\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -648,7 +657,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\telsewhere\x18C \x01(\bR\telsewhere\x12\x1c\n" +
 	"\tdisplaces\x18D \x01(\bR\tdisplaces\x12&\n" +
 	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\x127\n" +
-	"\x05lives\x18A \x03(\v2!.forkyard.v1.HostBatch.LivesEntryR\x05lives\x1aK\n" +
+	"\x05lives\x18A \x03(\v2!.forkyard.v1.HostBatch.LivesEntryR\x05lives\x126\n" +
+	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x1aK\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
@@ -725,53 +735,54 @@ var file_api_host_proto_depIdxs = []int32{
 	9,  // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
 	9,  // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
 	8,  // 4: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
-	9,  // 5: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
-	10, // 6: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	11, // 7: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	6,  // 8: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	0,  // 9: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 10: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	5,  // 11: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	3,  // 12: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	5,  // 13: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	5,  // 14: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	5,  // 15: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	12, // 16: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	5,  // 17: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	13, // 18: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	14, // 19: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15, // 20: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	16, // 21: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	17, // 22: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	17, // 23: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	12, // 24: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 25: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	12, // 26: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	18, // 27: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 28: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	7,  // 29: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	7,  // 30: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	12, // 31: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	7,  // 32: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	7,  // 33: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	5,  // 34: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	5,  // 35: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	7,  // 36: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	19, // 37: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	20, // 38: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	20, // 39: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	21, // 40: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	22, // 41: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	22, // 42: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	23, // 43: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	12, // 44: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 45: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	24, // 46: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	28, // [28:47] is the sub-list for method output_type
-	9,  // [9:28] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 5: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
+	9,  // 6: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	10, // 7: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	11, // 8: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	6,  // 9: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	0,  // 10: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 11: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	5,  // 12: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	3,  // 13: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	5,  // 14: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	5,  // 15: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	5,  // 16: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	12, // 17: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	5,  // 18: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	13, // 19: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	14, // 20: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	15, // 21: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	16, // 22: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	17, // 23: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	17, // 24: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	12, // 25: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	4,  // 26: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	12, // 27: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	18, // 28: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 29: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	7,  // 30: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	7,  // 31: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	12, // 32: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	7,  // 33: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	7,  // 34: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	5,  // 35: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	5,  // 36: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	7,  // 37: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	19, // 38: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	20, // 39: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	20, // 40: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	21, // 41: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	22, // 42: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	22, // 43: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	23, // 44: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	12, // 45: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	5,  // 46: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	24, // 47: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	29, // [29:48] is the sub-list for method output_type
+	10, // [10:29] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }

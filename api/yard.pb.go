@@ -2070,7 +2070,10 @@ type BatchRequest struct {
 	// For Resume: do only what any call would. A hold stays, and so does a loss. The outcome of a held sandbox has no host.
 	// Off, as ending those is what Resume is for. Turn it on to get a sandbox ready for a client that has no say in either. It gains no
 	// speed. See journal/bug-e2b-connect-ends-hold.md.
-	AsACall       bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
+	AsACall bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
+	// For Pause: it ends within this time, and saves small sandboxes first. Those that it has not saved are Unavailable. They run on,
+	// unless their commit was on its way.
+	Deadline      *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2182,6 +2185,13 @@ func (x *BatchRequest) GetAsACall() bool {
 	return false
 }
 
+func (x *BatchRequest) GetDeadline() *durationpb.Duration {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 // Progress reports each sandbox of a batch once. One failure stops no other.
 // Empty messages only show that the gateway is alive.
 type Progress struct {
@@ -2190,7 +2200,9 @@ type Progress struct {
 	Total    uint64     `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
 	Outcomes []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Of a drain, before any outcome: the sandboxes that it has found. If it is cut short, another may not find them again.
-	Found         []string `protobuf:"bytes,3,rep,name=found,proto3" json:"found,omitempty"`
+	Found []string `protobuf:"bytes,3,rep,name=found,proto3" json:"found,omitempty"`
+	// Of a pause: its deadline has come, so the call is not to be repeated.
+	OutOfTime     bool `protobuf:"varint,130,opt,name=out_of_time,json=outOfTime,proto3" json:"out_of_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2244,6 +2256,13 @@ func (x *Progress) GetFound() []string {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *Progress) GetOutOfTime() bool {
+	if x != nil {
+		return x.OutOfTime
+	}
+	return false
 }
 
 type Outcome struct {
@@ -6455,7 +6474,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\x98\x03\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\xd0\x03\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -6467,14 +6486,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12\x1a\n" +
-	"\tas_a_call\x18F \x01(\bR\aasACall\x1a9\n" +
+	"\tas_a_call\x18F \x01(\bR\aasACall\x126\n" +
+	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x120\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12\x14\n" +
-	"\x05found\x18\x03 \x03(\tR\x05found\"\xc6\x01\n" +
+	"\x05found\x18\x03 \x03(\tR\x05found\x12\x1f\n" +
+	"\vout_of_time\x18\x82\x01 \x01(\bR\toutOfTime\"\xc6\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -7052,154 +7073,155 @@ var file_api_yard_proto_depIdxs = []int32{
 	9,   // 36: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
 	82,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
 	91,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	27,  // 39: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 40: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	7,   // 41: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	16,  // 42: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	83,  // 43: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	91,  // 44: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	16,  // 45: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	32,  // 46: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 47: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	10,  // 48: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	84,  // 49: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	9,   // 50: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	15,  // 51: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	43,  // 52: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	85,  // 53: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	86,  // 54: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	44,  // 55: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	16,  // 56: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	87,  // 57: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	91,  // 58: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	53,  // 59: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	55,  // 60: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	56,  // 61: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	59,  // 62: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	14,  // 63: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	7,   // 64: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	59,  // 65: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	58,  // 66: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	92,  // 67: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	56,  // 68: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	16,  // 69: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	16,  // 70: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	16,  // 71: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	16,  // 72: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	53,  // 73: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	88,  // 74: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	64,  // 75: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	16,  // 76: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	16,  // 77: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	89,  // 78: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	16,  // 79: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 80: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	16,  // 81: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	16,  // 82: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	92,  // 83: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	90,  // 84: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	72,  // 85: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	72,  // 86: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	16,  // 87: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	18,  // 88: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	19,  // 89: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	17,  // 90: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	21,  // 91: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	24,  // 92: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	25,  // 93: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	25,  // 94: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	25,  // 95: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	25,  // 96: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	28,  // 97: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	29,  // 98: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	17,  // 99: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	21,  // 100: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	17,  // 101: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	30,  // 102: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	17,  // 103: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	33,  // 104: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	34,  // 105: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	35,  // 106: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	36,  // 107: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	17,  // 108: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	37,  // 109: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	17,  // 110: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	39,  // 111: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	45,  // 112: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	46,  // 113: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	17,  // 114: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	47,  // 115: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	49,  // 116: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	4,   // 117: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
-	41,  // 118: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	52,  // 119: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	60,  // 120: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	61,  // 121: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	62,  // 122: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	63,  // 123: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	16,  // 124: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	66,  // 125: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	68,  // 126: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	69,  // 127: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	70,  // 128: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	70,  // 129: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	70,  // 130: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	70,  // 131: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	70,  // 132: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	71,  // 133: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	75,  // 134: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	20,  // 135: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 136: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	12,  // 137: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	22,  // 138: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	12,  // 139: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	26,  // 140: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	26,  // 141: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	26,  // 142: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	26,  // 143: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	14,  // 144: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	12,  // 145: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	14,  // 146: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	23,  // 147: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 148: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	31,  // 149: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	57,  // 150: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	15,  // 151: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	15,  // 152: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	15,  // 153: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	15,  // 154: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	15,  // 155: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	38,  // 156: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 157: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	40,  // 158: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 159: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	26,  // 160: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 161: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	48,  // 162: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	50,  // 163: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 164: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	42,  // 165: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	54,  // 166: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	54,  // 167: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	51,  // 168: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	51,  // 169: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	51,  // 170: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	65,  // 171: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	67,  // 172: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	51,  // 173: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	51,  // 174: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	67,  // 175: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	73,  // 176: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	74,  // 177: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	51,  // 178: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	51,  // 179: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	51,  // 180: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	76,  // 181: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	135, // [135:182] is the sub-list for method output_type
-	88,  // [88:135] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	91,  // 39: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	27,  // 40: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 41: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	7,   // 42: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	16,  // 43: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	83,  // 44: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	91,  // 45: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	16,  // 46: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	32,  // 47: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 48: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	10,  // 49: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	84,  // 50: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	9,   // 51: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	15,  // 52: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	43,  // 53: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	85,  // 54: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	86,  // 55: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	44,  // 56: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	16,  // 57: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	87,  // 58: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	91,  // 59: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	53,  // 60: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	55,  // 61: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	56,  // 62: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	59,  // 63: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	14,  // 64: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	7,   // 65: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	59,  // 66: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	58,  // 67: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	92,  // 68: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	56,  // 69: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	16,  // 70: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	16,  // 71: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	16,  // 72: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	16,  // 73: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	53,  // 74: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	88,  // 75: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	64,  // 76: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	16,  // 77: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	16,  // 78: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	89,  // 79: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	16,  // 80: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 81: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	16,  // 82: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	16,  // 83: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	92,  // 84: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	90,  // 85: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	72,  // 86: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	72,  // 87: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	16,  // 88: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	18,  // 89: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	19,  // 90: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	17,  // 91: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	21,  // 92: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	24,  // 93: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	25,  // 94: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	25,  // 95: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	25,  // 96: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	25,  // 97: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	28,  // 98: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	29,  // 99: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	17,  // 100: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	21,  // 101: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	17,  // 102: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	30,  // 103: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	17,  // 104: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	33,  // 105: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	34,  // 106: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	35,  // 107: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	36,  // 108: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	17,  // 109: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	37,  // 110: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	17,  // 111: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	39,  // 112: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	45,  // 113: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	46,  // 114: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	17,  // 115: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	47,  // 116: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	49,  // 117: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	4,   // 118: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
+	41,  // 119: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	52,  // 120: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	60,  // 121: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	61,  // 122: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	62,  // 123: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	63,  // 124: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	16,  // 125: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	66,  // 126: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	68,  // 127: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	69,  // 128: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	70,  // 129: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	70,  // 130: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	70,  // 131: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	70,  // 132: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	70,  // 133: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	71,  // 134: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	75,  // 135: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	20,  // 136: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 137: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	12,  // 138: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	22,  // 139: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	12,  // 140: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	26,  // 141: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	26,  // 142: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	26,  // 143: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	26,  // 144: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	14,  // 145: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	12,  // 146: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	14,  // 147: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	23,  // 148: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 149: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	31,  // 150: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	57,  // 151: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	15,  // 152: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	15,  // 153: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	15,  // 154: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	15,  // 155: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	15,  // 156: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	38,  // 157: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 158: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	40,  // 159: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 160: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	26,  // 161: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 162: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	48,  // 163: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	50,  // 164: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 165: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	42,  // 166: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	54,  // 167: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	54,  // 168: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	51,  // 169: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	51,  // 170: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	51,  // 171: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	65,  // 172: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	67,  // 173: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	51,  // 174: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	51,  // 175: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	67,  // 176: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	73,  // 177: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	74,  // 178: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	51,  // 179: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	51,  // 180: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	51,  // 181: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	76,  // 182: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	136, // [136:183] is the sub-list for method output_type
+	89,  // [89:136] is the sub-list for method input_type
+	89,  // [89:89] is the sub-list for extension type_name
+	89,  // [89:89] is the sub-list for extension extendee
+	0,   // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }

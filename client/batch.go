@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -32,6 +33,8 @@ type Batch struct {
 	AsACall bool
 	// Hold is for Pause: only Resume then ends it, and calls that would resume a sandbox wait for that.
 	Hold bool
+	// Deadline, unless zero, is for Pause: it saves as many as it can in that time, and fails as Unavailable for the others.
+	Deadline time.Duration
 	// Offload is for Park: only written memory moves, and the processes run on. It is for testing programs under that.
 	Offload bool
 	// Progress, if set, hears of each sandbox once, when its outcome is final.
@@ -145,6 +148,9 @@ func (c *Client) batch(ctx context.Context, method batchMethod, b Batch) ([]*api
 	return c.follow(ctx, method, b)
 }
 
+// deadlineGrace is how long after a pause's deadline its gateway's answer may arrive.
+const deadlineGrace = time.Second
+
 // follow repeats a batch until each of its outcomes is final.
 func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
 	req := &api.BatchRequest{
@@ -156,7 +162,17 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 	}
 	var outcomes, failed []*api.Outcome
 	final, total := map[string]bool{}, 0
+	due, whole := time.Now().Add(b.Deadline), ctx
+	if b.Deadline != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(b.Deadline, 0)+deadlineGrace)
+		defer cancel()
+	}
 	err := c.retry(ctx, func(progressed func()) error {
+		if b.Deadline != 0 {
+			req = proto.CloneOf(req)
+			req.Deadline = durationpb.New(max(time.Until(due), min(b.Deadline, time.Millisecond)))
+		}
 		stream, err := method(ctx, req)
 		if err != nil {
 			return err
@@ -168,7 +184,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 				b.found(p.Found[i])
 			}
 			for _, o := range p.Outcomes {
-				if kind := o.Failure.GetKind(); kind == api.Unavailable || kind == api.Moved {
+				if kind := o.Failure.GetKind(); !p.OutOfTime && (kind == api.Unavailable || kind == api.Moved) {
 					undecided.Failed = append(undecided.Failed, o)
 				} else if !final[o.Id] && (kind != api.NotFound || len(b.Labels) == 0) { // labels name only what exists
 					progressed()
@@ -195,6 +211,17 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 		undecided.Failed, undecided.Total = append(undecided.Failed, failed...), total
 		return undecided
 	})
+	if err != nil && ctx.Err() != nil && whole.Err() == nil { // no gateway has had the last word
+		err = api.Errorf(api.Unavailable, "the pause's deadline has passed: %v", err)
+		for _, id := range req.Ids {
+			if o := (&api.Outcome{Id: id, Failure: api.FailureOf(err)}); !final[id] {
+				final[id], outcomes, failed = true, append(outcomes, o), append(failed, o)
+			}
+		}
+		if total = max(total, len(outcomes)); len(req.Ids) > 0 {
+			err = nil
+		}
+	}
 	if err == nil && len(failed) > 0 {
 		err = &BatchError{Failed: failed, Total: total}
 	}

@@ -189,8 +189,9 @@ func pauseCommand() *cobra.Command {
 	cmd, o := batchCommand("pause", "Save sandboxes to storage, and take them off their hosts")
 	// Off by default: BatchRequest.hold in api/yard.proto says why.
 	hold := cmd.Flags().Bool("hold", false, "let only resume end the pause; other calls wait for it")
+	deadline := cmd.Flags().Duration("deadline", 0, "save as many as this time allows, and name the others")
 	pause := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
-		b.Hold = *hold
+		b.Hold, b.Deadline = *hold, *deadline
 		return c.Pause(ctx, b)
 	}
 	return define(cmd, func(ctx context.Context, s *session, ids []string) error {

@@ -49,7 +49,7 @@ const listedOnce, withLatecomers reach = false, true
 
 // Pause implements Yard.
 func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.pauseRound, withLatecomers, func(progress *api.Progress) error {
+	return g.pauseInTime(ctx, req, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			g.routes.Invalidate(outcome.Id) // saves the next call a visit to the old host
 		}
@@ -365,7 +365,7 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 		writing.Go(func() { report(g.commitPauses(ctx, commits)...) })
 	}
 	pause := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
-		batch.Hold = req.Hold
+		batch.Hold, batch.Deadline = req.Hold, timeToPause(ctx, req)
 		return host.Pause(ctx, batch)
 	}
 	g.onHosts(pause)(ctx, req, others, report)

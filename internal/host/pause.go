@@ -46,7 +46,7 @@ type pause struct {
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseAll(ctx, req.Ids, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseInTime(ctx, req, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import os
+import time
 import weakref
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import aclosing
 from pathlib import Path
 from typing import IO, Any
@@ -147,14 +149,19 @@ class AsyncClient(Uncopied):
         labels: Strings | None = None,
         # Off by default: BatchRequest.hold in api/yard.proto says why.
         hold: bool = False,
+        deadline: float | None = None,
         on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
         """Saves the sandboxes with these ids, or with all these labels, and returns once all are acknowledged.
 
         With `hold` only `resume` ends the pause. Calls that would resume a sandbox wait for that, however long.
         One failure stops no other. At the end the first is raised, with all of them in its `failures`.
+        With a `deadline` it saves as many as it can in that many seconds. The others fail as `Unavailable`,
+        and the error's `outcomes` has those that are saved.
         """
-        return await self._batch("Pause", ids, labels, on_progress, {"hold": hold})
+        if deadline is not None and not 0 < deadline < math.inf:
+            raise Invalid("a pause's deadline must be a number of seconds over zero")
+        return await self._batch("Pause", ids, labels, on_progress, {"hold": hold}, deadline)
 
     async def resume(
         self,
@@ -320,6 +327,7 @@ class AsyncClient(Uncopied):
         labels: Strings | None,
         on_progress: OnProgress | None,
         options: Message | None = None,
+        deadline: float | None = None,
     ) -> list[Outcome]:
         if (ids is None) == (not labels):
             raise Invalid("name the sandboxes either by ids or by labels")
@@ -330,10 +338,15 @@ class AsyncClient(Uncopied):
         done: dict[str, Outcome] = {}
         failures: dict[str, ForkyardError] = {}
         attempts, total = self._transport.attempts(), 0
+        due, out_of_time = time.monotonic() + (deadline or math.inf), False
         while any(chosen.values()):
+            if deadline:
+                request["deadline"] = duration(max(due - time.monotonic(), 0.001))
+            stream = self._transport.stream(f"Yard/{method}", request | chosen)
             try:
-                async with aclosing(self._transport.stream(f"Yard/{method}", request | chosen)) as pages:
+                async with aclosing(_until(due + _DEADLINE_GRACE, stream) if deadline else stream) as pages:
                     async for page in pages:
+                        out_of_time |= page.get("outOfTime", False)
                         for outcome in page.get("outcomes", ()):
                             id = outcome["id"]
                             if "failure" in outcome:
@@ -354,14 +367,21 @@ class AsyncClient(Uncopied):
                         if on_progress and page:
                             on_progress(len(done), total)
             except Unavailable as error:
-                await attempts.failed(error)
-                continue
+                if await _rested(attempts.failed(error), due):
+                    continue
+                error.failures, error.outcomes = dict(failures), list(done.values())
+                if "ids" not in chosen:  # nobody knows which the others are
+                    raise
+                failures = {id: error for id in chosen["ids"] if id not in done} | failures
+                break
             # The stream was whole, so only the undecided need be asked about again.
             undecided = {id: error for id, error in failures.items() if isinstance(error, Unavailable)}
             chosen = {"ids": list(undecided)}
             try:
-                if undecided:
-                    await attempts.failed(next(iter(undecided.values())))
+                if out_of_time or (
+                    undecided and not await _rested(attempts.failed(next(iter(undecided.values()))), due)
+                ):
+                    break
             except Unavailable:
                 break
         warn((id, text) for id, outcome in done.items() for text in outcome.warnings)
@@ -369,9 +389,43 @@ class AsyncClient(Uncopied):
             id, first = next(iter(failures.items()))
             summary = f"{len(failures)} of {total} sandboxes failed; {id}: {first}" if total > 1 else str(first)
             whole = type(first)(summary, retry_after=first.retry_after, saved=first.saved)
-            whole.failures = failures
+            whole.failures, whole.outcomes = failures, list(done.values())
             raise whole
         return list(done.values())
+
+
+#: How long after a pause's deadline its gateway's answer may arrive.
+_DEADLINE_GRACE = 1.0
+
+
+async def _until(end: float, pages: AsyncGenerator[Message, None]) -> AsyncGenerator[Message, None]:
+    """Passes pages on, and fails if they have not ended by that time."""
+    queue: asyncio.Queue[Message | None] = asyncio.Queue()
+
+    async def read() -> None:
+        async with aclosing(pages):
+            async for page in pages:
+                queue.put_nowait(page)
+
+    reading = asyncio.ensure_future(asyncio.wait_for(read(), end - time.monotonic()))
+    reading.add_done_callback(lambda _: queue.put_nowait(None))
+    try:
+        while (page := await queue.get()) is not None:
+            yield page
+        await reading
+    except asyncio.TimeoutError:
+        raise Unavailable("no gateway answered by the pause's deadline") from None
+    finally:
+        reading.cancel()
+
+
+async def _rested(rest: Awaitable[None], due: float) -> bool:
+    """Waits before another try, and returns whether there is time for one."""
+    try:
+        await asyncio.wait_for(rest, None if due == math.inf else due - time.monotonic())
+    except asyncio.TimeoutError:
+        return False
+    return True
 
 
 def _over(transport: Transport) -> AsyncClient:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from .types import Result, Saved
+from .types import Outcome, Result, Saved
 
 
 class ForkyardError(Exception):
@@ -18,6 +18,8 @@ class ForkyardError(Exception):
         self.saved = saved
         #: From a call on many sandboxes, each one that failed, by id. The others are done.
         self.failures: dict[str, ForkyardError] = {}
+        #: Those that are done.
+        self.outcomes: list[Outcome] = []
         #: From a command, what it wrote before the error.
         self.stdout = ""
         self.stderr = ""

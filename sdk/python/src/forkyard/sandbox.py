@@ -256,12 +256,13 @@ class AsyncSandbox(Uncopied):
         self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot), force=force))
 
     # `hold` is off by default: BatchRequest.hold in api/yard.proto says why.
-    async def pause(self, *, hold: bool = False) -> None:
+    async def pause(self, *, hold: bool = False, deadline: float | None = None) -> None:
         """Saves the sandbox and takes it off its host. Once paused by this, it does not expire.
 
         With `hold` only `resume` ends the pause. Calls that would resume it wait for that, however long.
+        If it is not saved within `deadline` seconds, that is `Unavailable`.
         """
-        await self._client.pause(ids=[self.id], hold=hold)
+        await self._client.pause(ids=[self.id], hold=hold, deadline=deadline)
 
     # `or_files_only` is off by default: BatchRequest.or_files_only in api/yard.proto says why.
     async def resume(self, *, host: str | None = None, queue: float | None = None, or_files_only: bool = False) -> None:

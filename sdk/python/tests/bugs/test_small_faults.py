@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from forkyard import Invalid, Unavailable
+
 from .rig import background, control, expect, stopped, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
@@ -67,3 +69,29 @@ def test_a_host_that_returns_before_its_fence_keeps_its_sandboxes(cluster):
     box.pause()
     expect("after a save", (verdict(box.exec, "cat /note"), box.generation), ("unsaved", 1))
     until(lambda: not list((cluster.dir / "store").glob("*/term/*/revoked-*")), "the revocation to be cleared", 90)
+
+
+def test_a_pause_with_a_deadline_says_what_it_has_saved(cluster):
+    yard = cluster.start(memory="1GiB")
+    connected = add_host_that_can_be_cut_off(cluster)
+    run = {"run": "preempted"}
+    near, far = (yard.create("base", host=host, labels=run) for host in ("host0", "host1"))
+    far.write("/note", "unsaved")
+    near.pause()  # so that no machine is too slow to save it
+    with pytest.raises(Invalid):
+        yard.pause(labels=run, deadline=0)
+
+    with stopped(cluster.pid("janitor")):
+        connected.clear()
+        for chosen in {"labels": run}, {"ids": [near.id, far.id]}:
+            with pytest.raises(Unavailable) as raised:
+                yard.pause(**chosen, hold=True, deadline=3)
+            assert [outcome.id for outcome in raised.value.outcomes] == [near.id]
+            assert list(raised.value.failures) == [far.id]
+        connected.set()
+        assert far.read("/note") == b"unsaved"
+        assert len(yard.pause(labels=run, deadline=120)) == 2
+
+    with stopped(cluster.pid("gateway")), pytest.raises(Unavailable) as raised:
+        far.pause(deadline=0.5)
+    assert list(raised.value.failures) == [far.id]
