@@ -431,7 +431,7 @@ func runFailover(p *process) {
 	j := must(New(Config{Ledger: p.ledger, Store: p.store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
 	// A revocation outlives the step that began it.
 	f := newFailover(p.ledger, j.members, func(_ context.Context, ids []ledger.IncarnationID, revoked func(ledger.IncarnationID)) error {
-		time.Sleep(1) // so that a seed repeats
+		time.Sleep(time.Nanosecond) // so that a seed repeats
 		return j.revoke(context.WithValue(p.ctx, taskKey{}, true), ids, revoked)
 	})
 	for p.ctx.Err() == nil {

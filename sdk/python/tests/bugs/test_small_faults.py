@@ -89,6 +89,7 @@ def test_a_pause_with_a_deadline_says_what_it_has_saved(cluster):
             assert [outcome.id for outcome in raised.value.outcomes] == [near.id]
             assert list(raised.value.failures) == [far.id]
         connected.set()
+        far.resume()  # its commit was on its way, and may land with the hold
         assert far.read("/note") == b"unsaved"
         assert len(yard.pause(labels=run, deadline=120)) == 2
 
