@@ -11,6 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -57,6 +58,12 @@ func newStore(ctx context.Context, sandbox *Sandbox, options CaptureOptions) *st
 	s.group, s.ctx = errgroup.WithContext(ctx)
 	s.start = sync.OnceFunc(func() { close(s.started) })
 	return s
+}
+
+// stages reports whether the chunks go straight on to an upload.
+func (s *store) stages() bool {
+	_, stages := s.options.Sink.(pack.Staging)
+	return stages
 }
 
 // reserve waits for room to buffer size bytes.
@@ -134,7 +141,10 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 
 // writeOffloaded stores the pages of a view that are not in the process.
 func (s *store) writeOffloaded(e *snapshot.BlobEditor, view *pager.View, gathers bool) error {
-	const readers = 3
+	readers := 3
+	if s.stages() { // they compress too
+		readers = 8
+	}
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(readers)
 	for part := range pages(view.Offloaded).batches(bufferSize, maxIovecs) {
@@ -195,7 +205,7 @@ func (s *store) edit(previous, next *content) (*snapshot.BlobEditor, error) {
 // write stores a batch. It compares the pages that may be unchanged if it edits, and gathers the other short runs if asked.
 func (s *store) write(e *snapshot.BlobEditor, where, untracked pages, data []byte, edits, gathers bool) error {
 	// Scattered pages are read back in order, so two batches of them must not be mixed on the disk.
-	if len(data)/len(where) < snapshot.SlotSize {
+	if len(data)/len(where) < snapshot.SlotSize && !s.stages() {
 		s.scattering.Lock()
 		defer s.scattering.Unlock()
 	}

@@ -267,6 +267,9 @@ func (c *Cache) located(ref pack.Ref) pack.Ref {
 }
 
 func (c *Cache) readScratch(ref pack.Ref) ([]byte, error) {
+	if record, found := c.AppendStaged(nil, ref.Location); found {
+		return chunk.Decode(ref.Hash, record)
+	}
 	data, err := readFile(c.scratch(ref.Pack), recordOf(ref))
 	switch pagecache.NoteRead(err); {
 	case errors.Is(err, fs.ErrNotExist):

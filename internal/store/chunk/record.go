@@ -85,11 +85,14 @@ const (
 )
 
 // Encode returns the record for data, as the store should have it.
-func Encode(data []byte) []byte {
+func Encode(data []byte) []byte { return AppendRecord(nil, data) }
+
+// AppendRecord appends the result of Encode to b.
+func AppendRecord(b, data []byte) []byte {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	*buf = EncodeInto(*buf, data, Full)
-	return bytes.Clone(*buf)
+	return append(b, *buf...)
 }
 
 // EncodeInto returns the record for data, compressed if that pays and if it decompresses to data again.

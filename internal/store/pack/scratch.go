@@ -44,6 +44,9 @@ type Scratch struct {
 	store                   SpillStore // may be nil
 	spilled                 sync.Map   // ID to ID
 
+	staged sync.Map // ID to *stagedPack
+	blocks blockPool
+
 	mu     sync.Mutex
 	users  map[ID]int
 	sizes  map[ID]uint64 // of the packs whose files are closed
@@ -156,6 +159,7 @@ func (s *Scratch) Release(ids []ID) {
 		s.store.CloseUpload(up.id)
 	}
 	for id, size := range unused {
+		s.unstage(id)
 		if file, ok := s.inMemory.LoadAndDelete(id); ok {
 			_ = file.(*os.File).Close()
 			if _, spilled := s.spilled.LoadAndDelete(id); !spilled {
@@ -190,7 +194,7 @@ func (s *Scratch) create(id ID, inMemory bool) (*os.File, error) {
 // ScratchWriter is a Sink whose chunks can be read as soon as Add returns. It holds the packs that it makes until
 // Close, so Hold the packs of what it wrote before that.
 //
-// Lock order: a lane's mu, opening, mu, Scratch.mu.
+// Lock order: a lane's mu or staging, opening, mu, Scratch.mu.
 type ScratchWriter struct {
 	scratch *Scratch
 	upload  UploadID
@@ -202,6 +206,9 @@ type ScratchWriter struct {
 	usesReserve bool
 	diskIsFull  atomic.Bool // only if usesReserve
 	adding      atomic.Int32
+
+	staging sync.Mutex
+	staged  *stagedPack // being written
 
 	opening sync.Mutex
 	spill   *spill
@@ -329,11 +336,7 @@ func (w *ScratchWriter) nextPack(l *lane, inMemory bool) error {
 	if err := w.note(w.closePack(l)); err != nil {
 		return err
 	}
-	w.mu.Lock()
-	id := ID{w.upload, scratchBit | uint32(len(w.packs))}
-	w.packs = append(w.packs, id)
-	w.scratch.Hold([]ID{id})
-	w.mu.Unlock()
+	id := w.newPackID()
 	var err error
 	l.file, err = w.scratch.create(id, inMemory)
 	l.id, l.size, l.inMemory = id, 0, inMemory
@@ -343,6 +346,16 @@ func (w *ScratchWriter) nextPack(l *lane, inMemory bool) error {
 		}
 	}
 	return err
+}
+
+// newPackID names a pack, which the writer holds.
+func (w *ScratchWriter) newPackID() ID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	id := ID{w.upload, scratchBit | uint32(len(w.packs))}
+	w.packs = append(w.packs, id)
+	w.scratch.Hold([]ID{id})
+	return id
 }
 
 // closePack closes the file of a locked lane, if it has one.
@@ -355,12 +368,16 @@ func (w *ScratchWriter) closePack(l *lane) error {
 	}
 	err := l.file.Close()
 	l.file = nil
-	s := w.scratch
+	w.scratch.count(l.id, uint64(l.size))
+	return err
+}
+
+// count notes the size of a pack that is complete.
+func (s *Scratch) count(id ID, size uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sizes[l.id] = uint64(l.size)
-	s.total += uint64(l.size)
-	return err
+	s.sizes[id] = size
+	s.total += size
 }
 
 // note returns the writer's first failure, which may be err.
@@ -378,6 +395,9 @@ func (w *ScratchWriter) Bytes() int64 { return w.bytes.Load() }
 
 // Flush closes the open files, and fails if any write has. A later Add starts a new pack.
 func (w *ScratchWriter) Flush() (err error) {
+	w.staging.Lock()
+	w.closeStagedLocked()
+	w.staging.Unlock()
 	for i := range w.lanes {
 		l := &w.lanes[i]
 		l.mu.Lock()

@@ -31,22 +31,21 @@ type Uploader struct {
 	ctx  context.Context
 	fail context.CancelCauseFunc
 
-	turn    chan struct{} // a lock that a caller can give up waiting for; guards the fields below, and comes before mu
-	records [][]byte      // of the open pack
-	size    int           // of those records
-	puts    []chan struct{}
+	turn chan struct{} // a lock that a caller can give up waiting for; guards the fields below, and comes before mu
+	open []byte        // the pack that is being filled
+	puts []chan struct{}
 
 	mu    sync.Mutex
 	packs []ID
 	bytes int64
 	// unstored has the packs that were sealed and are not in the store yet.
-	unstored map[ID][][]byte
+	unstored map[ID][]byte
 	stored   map[ID]bool
 }
 
 // NewUploader returns an uploader for an upload that is open in the ledger. keep, if not nil, is given each pack.
 func NewUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
-	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1), unstored: map[ID][][]byte{}, stored: map[ID]bool{}}
+	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1), unstored: map[ID][]byte{}, stored: map[ID]bool{}}
 	u.ctx, u.fail = context.WithCancelCause(context.Background())
 	return u
 }
@@ -63,30 +62,38 @@ func (u *Uploader) Add(ctx context.Context, _ chunk.Hash, data []byte) (Location
 	if err := checkSize(data); err != nil {
 		return Location{}, err
 	}
-	return u.AddRecord(ctx, chunk.Encode(data))
+	record := records.Get().(*[]byte)
+	defer records.Put(record)
+	*record = chunk.EncodeInto(*record, data, chunk.Full)
+	return u.AddRecord(ctx, *record)
 }
 
-// AddRecord takes over a result of chunk.Encode. It lets a caller compress in parallel and still choose the order.
+// AddRecord copies a result of chunk.Encode. It lets a caller compress in parallel and still choose the order.
 func (u *Uploader) AddRecord(ctx context.Context, record []byte) (Location, error) {
 	if err := u.lock(ctx); err != nil {
 		return Location{}, err
 	}
 	defer u.unlock()
-	if len(header)+u.size+len(record) > Size {
+	if len(u.open)+len(record) > Size {
 		if err := u.sealLocked(ctx); err != nil {
 			return Location{}, err
 		}
 	}
-	loc := Location{Pack: u.openPackLocked(), Offset: uint32(len(header) + u.size), Length: uint32(len(record))}
-	u.records = append(u.records, record)
-	u.size += len(record)
+	before := len(u.open)
+	if before == 0 {
+		u.open = append(make([]byte, 0, min(2*u.Bytes(), Size)), header...) // most uploads are small
+	}
+	loc := Location{Pack: u.openPackLocked(), Offset: uint32(len(u.open)), Length: uint32(len(record))}
+	if len(u.open)+len(record) > cap(u.open) { // append would grow it by only a quarter
+		u.open = slices.Grow(u.open, max(len(record), min(len(u.open), Size-len(u.open))))
+	}
+	u.open = append(u.open, record...)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(u.records) == 1 {
+	if before == 0 {
 		u.packs = append(u.packs, loc.Pack)
-		u.bytes += int64(len(header))
 	}
-	u.bytes += int64(len(record))
+	u.bytes += int64(len(u.open) - before)
 	return loc, nil
 }
 
@@ -94,7 +101,7 @@ func (u *Uploader) openPackLocked() ID { return ID{u.upload, u.kind | uint32(len
 
 // sealLocked starts to put the open pack, once there is room for another put.
 func (u *Uploader) sealLocked(ctx context.Context) error {
-	if len(u.records) == 0 {
+	if len(u.open) == 0 {
 		return nil
 	}
 	if n := len(u.puts); n >= maxPuts {
@@ -102,20 +109,19 @@ func (u *Uploader) sealLocked(ctx context.Context) error {
 			return err
 		}
 	}
-	u.puts = append(u.puts, u.put(u.openPackLocked(), u.records))
-	u.records, u.size = nil, 0
+	u.puts = append(u.puts, u.put(u.openPackLocked(), u.open))
+	u.open = nil
 	return nil
 }
 
 // put starts to store a pack. It closes the channel when that has ended, however it did.
-func (u *Uploader) put(id ID, records [][]byte) chan struct{} {
+func (u *Uploader) put(id ID, data []byte) chan struct{} {
 	done := make(chan struct{})
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.unstored[id] = records
+	u.unstored[id] = data
 	go func() {
 		defer close(done)
-		data := slices.Concat(append([][]byte{[]byte(header)}, records...)...)
 		var kept sync.WaitGroup
 		defer kept.Wait()
 		if u.keep != nil {
@@ -146,8 +152,8 @@ func (u *Uploader) Retry() {
 	u.mu.Lock()
 	unstored := maps.Clone(u.unstored)
 	u.mu.Unlock()
-	for id, records := range unstored {
-		u.puts[id.Seq&^u.kind] = u.put(id, records)
+	for id, data := range unstored {
+		u.puts[id.Seq&^u.kind] = u.put(id, data)
 	}
 }
 

@@ -30,6 +30,11 @@ type recordSink interface {
 	Cut(ctx context.Context) error
 }
 
+// stagedReader is a Reader that has some leaves as the records that the store is to have. See pack.Staging.
+type stagedReader interface {
+	AppendStaged(b []byte, at pack.Location) (_ []byte, found bool)
+}
+
 // Rewriter copies snapshots out of some packs and into a Sink, keeping every hash. Saving a capture moves it out of
 // scratch packs; compaction moves snapshots out of scattered or mostly dead ones. Equal chunks, in one root or in
 // many, are stored once. It is safe for concurrent use.
@@ -114,13 +119,43 @@ func (w *Rewriter) lock(ctx context.Context) error {
 
 func (w *Rewriter) unlock() { <-w.writing }
 
-// encode does the part of storing a chunk that can run in parallel.
-func (w *Rewriter) encode(data []byte) []byte {
+// encode does the part of storing a chunk that can run in parallel. It appends the result to b.
+func (w *Rewriter) encode(b, data []byte) []byte {
 	if _, ok := w.sink.(recordSink); ok {
-		return chunk.Encode(data)
+		return chunk.AppendRecord(b, data)
 	}
-	return slices.Clone(data)
+	return append(b, data...)
 }
+
+// encodeLeaves appends what encode makes of each leaf to b, and sets its place in encoded.
+func (w *Rewriter) encodeLeaves(ctx context.Context, b []byte, leaves []link, encoded [][]byte) ([]byte, error) {
+	b = slices.Grow(b, int(totalBytes(leaves))+len(leaves))
+	staged, hasStaged := w.reader.(stagedReader)
+	_, takesRecords := w.sink.(recordSink)
+	var refs []pack.Ref
+	var places []int
+	for i, l := range leaves {
+		start, found := len(b), false
+		if hasStaged && takesRecords {
+			b, found = staged.AppendStaged(b, l.Location)
+		}
+		if encoded[i] = b[start:]; !found {
+			refs, places = append(refs, l.Ref), append(places, i)
+		}
+	}
+	if refs == nil {
+		return b, nil
+	}
+	err := each(ctx, w.reader, refs, func(k int, data []byte) bool {
+		start := len(b)
+		b = w.encode(b, data)
+		encoded[places[k]] = b[start:]
+		return false
+	})
+	return b, err
+}
+
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
 // put stores a result of encode.
 func (w *Rewriter) put(ctx context.Context, hash chunk.Hash, encoded []byte) (pack.Location, error) {
@@ -335,11 +370,14 @@ func (j *rewrite) copyBatch(ctx context.Context, batch []link) error {
 	// Enough parts to keep several cores busy, and few enough to read each at once.
 	size := max(4, len(batch)/16)
 	parts := slices.Collect(slices.Chunk(batch, size))
-	err := inParallel(ctx, len(parts), runtime.GOMAXPROCS(0), 1, func(i int) error {
-		return each(ctx, j.reader, refsOf(parts[i]), func(k int, data []byte) bool {
-			encoded[i*size+k] = j.encode(data)
-			return false
-		})
+	buffers := make([]*[]byte, len(parts))
+	for i := range buffers {
+		buffers[i] = encodings.Get().(*[]byte)
+		defer encodings.Put(buffers[i])
+	}
+	err := inParallel(ctx, len(parts), runtime.GOMAXPROCS(0), 1, func(i int) (err error) {
+		*buffers[i], err = j.encodeLeaves(ctx, (*buffers[i])[:0], parts[i], encoded[i*size:])
+		return err
 	})
 	if err != nil {
 		return err
@@ -369,7 +407,7 @@ func (j *rewrite) copyTree(ctx context.Context, l *link) (link, error) {
 	if err != nil {
 		return link{}, err
 	}
-	loc, err := j.put(ctx, l.Hash, j.encode(data))
+	loc, err := j.put(ctx, l.Hash, j.encode(nil, data))
 	if err != nil {
 		return link{}, err
 	}
