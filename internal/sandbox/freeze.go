@@ -104,7 +104,7 @@ func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOp
 func (f *freeze) readProcesses(ctx context.Context, how process.CaptureOptions) (err error) {
 	s := f.sandbox
 	f.resets = f.run.jail.Network().Outbound() > 0
-	how.Reader, how.Sink, how.External = s.rt.cfg.Chunks, f.sink, s.commands.Streams()
+	how.Reader, how.Sink, how.External = s.rt.cfg.Chunks, cmp.Or(how.Sink, f.sink), s.commands.Streams()
 	how.FailedReads, how.Unshared = s.rt.failedReads, s.wrote
 	if f.pending, err = f.frozen.Capture(ctx, how); err != nil {
 		return err

@@ -88,7 +88,11 @@ func (s *Sandbox) stopRun(ctx context.Context, r *run, sink pack.Sink, kind tria
 		return nil, err
 	}
 	defer f.thaw()
-	if err := f.readAll(ctx, kind == forPause, process.CaptureOptions{Ends: true}); err != nil {
+	how := process.CaptureOptions{Ends: true}
+	if scratch, ok := sink.(*pack.ScratchWriter); ok && kind == forPause {
+		how.Sink = scratch.Staging() // but not for its files, which lazyfs reads for the trial
+	}
+	if err := f.readAll(ctx, kind == forPause, how); err != nil {
 		return nil, err
 	}
 	c, err := f.write(ctx)
