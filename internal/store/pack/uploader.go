@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -16,8 +18,10 @@ const (
 	header = "FYPACK\x00\x01"
 	// Size is where a pack is cut. Ceph keeps an object of up to 4 MiB in one piece and frees it at once.
 	Size = 4 << 20
-	// maxPuts bounds an uploader's packs in flight, and so its memory.
-	maxPuts = 8
+	// LargeSize takes its place in an upload that may grow, once that has growAfter bytes, while the store takes Size in quickPut.
+	LargeSize, growAfter, quickPut = 16 << 20, 32 << 20, 500 * time.Millisecond
+	// These bound an uploader's packs in flight, and so its memory.
+	maxPuts, maxLargePuts = 8, 4
 )
 
 // Uploader is a Sink that compresses chunks into the packs of one upload, and puts each in the store when it is full.
@@ -27,13 +31,16 @@ type Uploader struct {
 	upload UploadID
 	keep   func(ID, []byte)
 	kind   uint32 // bits of ID.Seq
+	grows  bool
+	quick  atomic.Bool // the last put was
 	// Packs hold many callers' chunks, so puts run under the uploader's own context.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 
-	turn chan struct{} // a lock that a caller can give up waiting for; guards the fields below, and comes before mu
-	open []byte        // the pack that is being filled
-	puts []chan struct{}
+	turn  chan struct{} // a lock that a caller can give up waiting for; guards the fields below, and comes before mu
+	open  []byte        // the pack that is being filled
+	limit int           // of its size
+	puts  []chan struct{}
 
 	mu    sync.Mutex
 	packs []ID
@@ -57,6 +64,9 @@ func NewSharedUploader(store blob.Store, upload UploadID, keep func(ID, []byte))
 	return u
 }
 
+// Grow lets a large upload make large packs, which are not kept: a cloud's store limits requests, and not bytes. Call it before any Add.
+func (u *Uploader) Grow() { u.grows = true }
+
 // Add implements Sink.
 func (u *Uploader) Add(ctx context.Context, _ chunk.Hash, data []byte) (Location, error) {
 	if err := checkSize(data); err != nil {
@@ -74,18 +84,18 @@ func (u *Uploader) AddRecord(ctx context.Context, record []byte) (Location, erro
 		return Location{}, err
 	}
 	defer u.unlock()
-	if len(u.open)+len(record) > Size {
+	if len(u.open)+len(record) > u.limit {
 		if err := u.sealLocked(ctx); err != nil {
 			return Location{}, err
 		}
 	}
 	before := len(u.open)
 	if before == 0 {
-		u.open = append(make([]byte, 0, min(2*u.Bytes(), Size)), header...) // most uploads are small
+		u.beginPackLocked()
 	}
 	loc := Location{Pack: u.openPackLocked(), Offset: uint32(len(u.open)), Length: uint32(len(record))}
 	if len(u.open)+len(record) > cap(u.open) { // append would grow it by only a quarter
-		u.open = slices.Grow(u.open, max(len(record), min(len(u.open), Size-len(u.open))))
+		u.open = slices.Grow(u.open, max(len(record), min(len(u.open), u.limit-len(u.open))))
 	}
 	u.open = append(u.open, record...)
 	u.mu.Lock()
@@ -97,6 +107,14 @@ func (u *Uploader) AddRecord(ctx context.Context, record []byte) (Location, erro
 	return loc, nil
 }
 
+func (u *Uploader) beginPackLocked() {
+	written := u.Bytes()
+	if u.limit = Size; u.grows && written >= growAfter && u.quick.Load() {
+		u.limit = LargeSize
+	}
+	u.open = append(make([]byte, 0, min(2*written, int64(u.limit))), header...) // most uploads are small
+}
+
 func (u *Uploader) openPackLocked() ID { return ID{u.upload, u.kind | uint32(len(u.puts))} }
 
 // sealLocked starts to put the open pack, once there is room for another put.
@@ -104,8 +122,12 @@ func (u *Uploader) sealLocked(ctx context.Context) error {
 	if len(u.open) == 0 {
 		return nil
 	}
-	if n := len(u.puts); n >= maxPuts {
-		if err := u.await(ctx, u.puts[n-maxPuts]); err != nil {
+	most := maxPuts
+	if u.limit == LargeSize {
+		most = maxLargePuts
+	}
+	for i := max(len(u.puts)-maxPuts, 0); i <= len(u.puts)-most; i++ {
+		if err := u.await(ctx, u.puts[i]); err != nil {
 			return err
 		}
 	}
@@ -124,13 +146,15 @@ func (u *Uploader) put(id ID, data []byte) chan struct{} {
 		defer close(done)
 		var kept sync.WaitGroup
 		defer kept.Wait()
-		if u.keep != nil {
+		if u.keep != nil && (!u.grows || len(data) <= Size) {
 			kept.Go(func() { u.keep(id, data) })
 		}
+		began := time.Now()
 		if err := u.store.Put(u.ctx, id.String(), data); err != nil {
 			u.fail(fmt.Errorf("upload %s: %w", id, err))
 			return
 		}
+		u.quick.Store(time.Since(began) <= quickPut*time.Duration(max(len(data), Size))/Size)
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		delete(u.unstored, id)
