@@ -276,6 +276,12 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox
             - github.com/forkyard/forkyard/internal/host/policy
             - github.com/forkyard/forkyard/internal/panics
+        save:
+          files: ["**/internal/host/save/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/store
         janitor:
           files: ["**/internal/janitor/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

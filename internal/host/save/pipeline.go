@@ -1,0 +1,92 @@
+// Package save moves captures out of a host's scratch and into the store. Snapshots, pauses, saves of files alone and imports
+// all take the same steps: Begin or Resume an upload, Add roots, Flush, commit in the ledger, and Close or KeepFor.
+//
+// Invariants:
+//   - An upload is open in the ledger before its first byte is written, and until Close or a commit closes it (rule 2).
+//   - A Flush may move what was added to another upload. So ID and Saved.Root are read only after it, or once CanMove is false.
+//   - Nothing reads an added root's scratch once Add and Flush have returned.
+//
+// Its locks are leaves.
+package save
+
+import (
+	"context"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+const spareUploads = 4
+
+// Ledger opens and closes the uploads of one incarnation.
+type Ledger interface {
+	OpenUpload(ctx context.Context) (pack.UploadID, error)
+	// CloseUpload does not wait.
+	CloseUpload(id pack.UploadID)
+}
+
+// Config is what a Pipeline needs of its host.
+type Config struct {
+	Ledger Ledger
+	Store  blob.Store
+	Chunks snapshot.Reader
+	// Check is asked before each upload.
+	Check func(context.Context) error
+	// Keep is given packs that are worth caching.
+	Keep func(pack.ID, []byte)
+	// Written is told the size of each upload that has ended.
+	Written func(bytes uint64)
+}
+
+// Pipeline makes a host's uploads. It is safe for concurrent use.
+type Pipeline struct {
+	config Config
+	// spare has uploads that are open and unused, so that a save waits for etcd once.
+	spare      chan pack.UploadID
+	resender   resender
+	unfinished unfinishedUploads
+}
+
+// New returns a pipeline.
+func New(config Config) *Pipeline {
+	return &Pipeline{config: config, spare: make(chan pack.UploadID, spareUploads)}
+}
+
+// OpenSpares keeps some uploads open until ctx ends.
+func (p *Pipeline) OpenSpares(ctx context.Context) {
+	for ctx.Err() == nil {
+		spare, retry := p.spare, (<-chan time.Time)(nil)
+		id, err := p.config.Ledger.OpenUpload(ctx)
+		if err != nil {
+			spare, retry = nil, time.After(time.Second)
+		}
+		select {
+		case spare <- id:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Options say how to fill an upload.
+type Options struct {
+	// Hurry is snapshot.Rewriter's, for a caller who waits for one small root.
+	Hurry bool
+	// Bulk is for many roots that will not be read here soon. See pack.Uploader.Grow.
+	Bulk bool
+	// Shared is for what many hosts will want.
+	Shared bool
+	// Store, if set, takes the place of the pipeline's.
+	Store blob.Store
+}
+
+// Begin returns a new upload.
+func (p *Pipeline) Begin(ctx context.Context, options Options) (*Upload, error) {
+	a, err := p.begin(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Upload{pipeline: p, options: options, attempt: a}, nil
+}
