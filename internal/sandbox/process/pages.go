@@ -37,6 +37,9 @@ func (p pages) bytes() (n uint64) {
 
 // addAll is add for a set.
 func (p pages) addAll(q pages) pages {
+	if len(q) > 0 && q[0].Start < q[0].End { // an empty set stays nil
+		p = slices.Grow(p, len(q))
+	}
 	for _, s := range q {
 		p = p.add(s)
 	}
@@ -125,6 +128,9 @@ func (p pages) encode(start uint64) (counts []uint64) {
 
 func decodePages(counts []uint64, area span) (out pages, err error) {
 	at := area.Start
+	if len(counts) > 1 && counts[1] > 0 {
+		out = make(pages, 0, len(counts)/2)
+	}
 	for i, count := range counts {
 		if count > (area.End-at)/pageSize {
 			return nil, corrupt("pages outside the area at %#x", area.Start)
