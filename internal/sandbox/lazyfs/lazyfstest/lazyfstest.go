@@ -89,7 +89,7 @@ func Start(t testing.TB) *Env {
 	writer := env.Scratch.NewWriter()
 	t.Cleanup(func() { must(writer.Close()) })
 	env.Sink = writer
-	env.Store, env.Chunks, err = openStorage(env.Dir)
+	env.Store, env.Chunks, err = openStorage(env.Dir, env.Scratch)
 	must(err)
 
 	mounts := filepath.Join(env.Dir, "mounts")
@@ -124,7 +124,7 @@ func Start(t testing.TB) *Env {
 	return env
 }
 
-func openStorage(dir string) (blob.Store, *cache.Cache, error) {
+func openStorage(dir string, own *pack.Scratch) (blob.Store, *cache.Cache, error) {
 	store, err := blob.Open(context.Background(), filepath.Join(dir, "store"))
 	if err != nil {
 		return nil, nil, err
@@ -132,6 +132,7 @@ func openStorage(dir string) (blob.Store, *cache.Cache, error) {
 	chunks, err := cache.New(cache.Config{
 		Dir:         filepath.Join(dir, "cache"),
 		ScratchDir:  filepath.Join(dir, "scratch"),
+		Scratch:     own,
 		Store:       store,
 		MaxBytes:    4 << 30,
 		MemoryBytes: 64 << 20,
@@ -141,7 +142,7 @@ func openStorage(dir string) (blob.Store, *cache.Cache, error) {
 
 // serve is the server's process. It ends when the test's does, however that goes.
 func serve(dir string) error {
-	_, chunks, err := openStorage(dir)
+	_, chunks, err := openStorage(dir, nil)
 	if err != nil {
 		return err
 	}
