@@ -270,7 +270,7 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 func (h *Host) endLocked(b *box) {
 	if in := b.live.Swap(nil); in != nil {
 		in.Destroy()
-		h.unfinished.forget(b.id)
+		h.saves.Forget(b.id)
 		h.governor.Remove(in.Sandbox)
 	}
 }

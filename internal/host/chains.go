@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -59,11 +60,13 @@ func (c *layerChains) Keep(chain string, root snapshot.Root) {
 	})
 }
 
-func (c *layerChains) upload(ctx context.Context, up *upload) (err error) {
+func (c *layerChains) upload(ctx context.Context, up *save.Upload) error {
 	for _, snap := range c.made {
-		if snap.Root, err = up.add(ctx, snap.Root); err != nil {
+		saved, err := up.Add(ctx, snap.Root)
+		if err != nil {
 			return err
 		}
+		snap.Root = saved.Root
 	}
 	return nil
 }
@@ -91,9 +94,9 @@ func (c *layerChains) checkBase(ctx context.Context) error {
 }
 
 // publish records the new chains. One that is not recorded, as another import was first, costs only time.
-func (c *layerChains) publish(up *upload) {
+func (c *layerChains) publish(up *save.Upload) {
 	for _, snap := range c.made {
-		if err := c.host.commit(ledger.Commit{Upload: up.id, Holders: c.holders(), Put: []ledger.Record{snap}}); err != nil {
+		if err := c.host.commit(ledger.Commit{Upload: up.ID(), Holders: c.holders(), Put: []ledger.Record{snap}}); err != nil {
 			slog.Debug("a chain of layers is not kept", "snapshot", snap.ID, "error", err)
 		}
 	}

@@ -132,8 +132,9 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	if err != nil {
 		return nil, err
 	}
-	defer up.close()
-	if root, err = up.add(ctx, root); err == nil {
+	defer up.Close()
+	saved, err := up.Add(ctx, root)
+	if err == nil {
 		err = chains.upload(ctx, up)
 	}
 	if err == nil {
@@ -147,8 +148,8 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 		if ifAbsent && record.Rev != 0 {
 			return record.API(), nil
 		}
-		record.Spec, record.Root, record.Needs, record.LogicalBytes = spec, root, "", uint64(manifest.DataBytes())
-		if err = h.commit(ledger.Commit{Upload: up.id, Holders: chains.holders(), Put: []ledger.Record{record}}); err == nil {
+		record.Spec, record.Root, record.Needs, record.LogicalBytes = spec, saved.Root, "", uint64(manifest.DataBytes())
+		if err = h.commit(ledger.Commit{Upload: up.ID(), Holders: chains.holders(), Put: []ledger.Record{record}}); err == nil {
 			chains.publish(up)
 			return record.API(), nil
 		} else if errors.Is(err, ledger.ErrConflict) {

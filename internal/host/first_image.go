@@ -5,26 +5,24 @@ import (
 	"sync/atomic"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/store/blob"
-	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // newImportUpload returns an upload for an image that lies in scratch, once the store has room for it.
-func (h *Host) newImportUpload(ctx context.Context) (*upload, error) {
+func (h *Host) newImportUpload(ctx context.Context) (*save.Upload, error) {
 	storage, err := h.ledger.GetStorage(ctx)
 	switch {
 	case err != nil || storage.Capacity == 0:
 	case storage.Stored+h.written.Load() > 0:
 		err = h.awaitReserved(ctx)
 	default: // there is nothing to pause yet, so the first image may have all the room, and needs only its compressed size
-		return h.newUpload(ctx, func(store blob.Store, id pack.UploadID, keep func(pack.ID, []byte)) *pack.Uploader {
-			return pack.NewSharedUploader(&cappedStore{Store: store, capacity: storage.Capacity}, id, keep)
-		})
+		return h.saves.Begin(ctx, save.Options{Shared: true, Store: &cappedStore{Store: h.writer(), capacity: storage.Capacity}})
 	}
 	if err != nil {
 		return nil, err
 	}
-	return h.newUpload(ctx, pack.NewSharedUploader)
+	return h.saves.Begin(ctx, save.Options{Shared: true})
 }
 
 type cappedStore struct {

@@ -35,6 +35,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/host/governor"
+	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox"
@@ -80,15 +81,12 @@ type Host struct {
 	runtime  Runtime
 	governor Governor
 	lenders  *snapshot.Lenders
-	resender resender
+	saves    *save.Pipeline
 
 	// life ends with the incarnation.
 	life context.Context
 	die  context.CancelCauseFunc
 
-	// uploads has uploads that are open and unused, so that a save waits for etcd once.
-	uploads    chan pack.UploadID
-	unfinished unfinishedUploads
 	// These bound the sandboxes being started, those being captured in batches,
 	// and the groups being paused, so that batches leave the processors some slack.
 	working, saving, pausing chan struct{}
@@ -138,7 +136,6 @@ func Run(ctx context.Context, config Config, given *warden.Daemon) error {
 func run(ctx context.Context, config Config, given Given, open func(*Host) error) error {
 	h := &Host{
 		config: config, given: given, ledger: config.Ledger, boxes: map[string]*box{}, lenders: snapshot.NewLenders(),
-		uploads: make(chan pack.UploadID, spareUploads),
 		working: make(chan struct{}, 8+2*given.Cores),
 		saving:  make(chan struct{}, 2+given.Cores),
 		pausing: make(chan struct{}, 3+given.Cores/8),
@@ -154,6 +151,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	if err := open(h); err != nil {
 		return err
 	}
+	h.saves = h.newPipeline()
 	h.shieldCluster()
 	if err := h.join(ctx); err != nil {
 		if ctx.Err() != nil {
@@ -173,7 +171,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.watchDisk()
 	go h.logProblems()
 	go h.report()
-	go h.openUploads()
+	go h.saves.OpenSpares(h.life)
 	go h.displace()
 	go h.guardStorage()
 	go h.noteOutages()
@@ -205,7 +203,7 @@ func (h *Host) open(given *warden.Daemon) (err error) {
 	if err != nil {
 		return err
 	}
-	h.scratch.SpillTo(spillStore{h})
+	h.scratch.SpillTo(spillStore{uploadLedger{h}})
 	if h.chunks, err = openCache(h.life, h.config, h.scratch); err != nil {
 		return err
 	}

@@ -179,25 +179,25 @@ func (h *Host) saveFilesLocked(b *box, lost *api.Failure) error {
 }
 
 func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Failure) error {
-	up, err := h.uploadFor(h.life, []*box{b})
+	up, err := h.saves.Resume(h.life, b.id)
 	if err != nil {
 		return err
 	}
-	root, err := up.add(h.life, capture.Root, b.record.Root)
+	saved, err := up.Add(h.life, capture.Root, b.record.Root)
 	if err == nil {
 		err = up.Flush(h.life)
 	}
 	if err != nil {
-		h.unfinished.keep(up, []string{b.id})
+		up.KeepFor(b.id)
 		return err
 	}
-	defer up.close()
+	defer up.Close()
 	return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-		setSaved(next, "", root, capture.Needs)
+		setSaved(next, "", saved.Root, capture.Needs)
 		next.Saved.FilesOnly = true
 		next.Failed = lost
 		next.Running = nil
-		return ledger.Commit{Upload: up.id}, nil
+		return ledger.Commit{Upload: up.ID()}, nil
 	})
 }
 

@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
-	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 const (
@@ -106,9 +106,9 @@ type stopped struct {
 	box *box
 	// capture is nil if it could not be stopped, or had never started.
 	capture *sandbox.Capture
-	// root is what it is saved as, once that has been added to the upload.
-	root snapshot.Root
-	err  error
+	// saved is set once the capture has been added to the upload.
+	saved save.Saved
+	err   error
 }
 
 // pauseLocked saves boxes through one upload. Each is committed as soon as its own packs are
@@ -127,7 +127,11 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		defer done()
 		ctx = alone
 	}
-	up, err := h.uploadFor(ctx, boxes)
+	ids := make([]string, len(boxes))
+	for i, b := range boxes {
+		ids[i] = b.id
+	}
+	up, err := h.saves.Resume(ctx, ids...)
 	if err != nil {
 		return nil, err
 	}
@@ -157,13 +161,13 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 			_ = up.Cut(ctx) // a failure is the upload's, and the flush reports it
 			lastAdded, cut = time.Time{}, true
 		}
-		// A smaller upload may yet be written again under another name (resend.go), and takes no time anyway.
-		if cut || up.Bytes() > mostResent {
+		// A smaller upload may yet be written again under another name, and takes no time anyway.
+		if cut || !up.CanMove() {
 			pending = h.commitStoredLocked(pending, up, how)
 		}
 	}
-	stored, flushErr := h.flushStopped(ctx, up, pending)
-	pending = h.commitStoredLocked(pending, stored, how)
+	flushErr := flushStopped(ctx, up, pending)
+	pending = h.commitStoredLocked(pending, up, how)
 
 	var unsaved []string
 	for _, s := range pending {
@@ -172,10 +176,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 			h.runOnLocked(s)
 		}
 	}
-	if stored != up {
-		up.close()
-	}
-	h.unfinished.keep(stored, unsaved)
+	up.KeepFor(unsaved...)
 	var latest int64
 	for b, s := range saves {
 		if s.err == nil {
@@ -198,10 +199,10 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 }
 
 // commitStoredLocked commits those of saves whose packs are all in the store, and returns the others.
-func (h *Host) commitStoredLocked(saves []*stopped, up *upload, how pause) (left []*stopped) {
+func (h *Host) commitStoredLocked(saves []*stopped, up *save.Upload, how pause) (left []*stopped) {
 	var commits sync.WaitGroup
 	for _, s := range saves {
-		if s.err == nil && up.Stored(s.root.Packs) {
+		if s.err == nil && up.Stored(s.saved) {
 			commits.Go(func() { h.commitPauseLocked(s, up, how) })
 		} else {
 			left = append(left, s)
@@ -211,20 +212,20 @@ func (h *Host) commitStoredLocked(saves []*stopped, up *upload, how pause) (left
 	return left
 }
 
-func (h *Host) commitPauseLocked(s *stopped, up *upload, how pause) {
+func (h *Host) commitPauseLocked(s *stopped, up *save.Upload, how pause) {
 	s.err = h.updateLocked(s.box, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		if err := how.checkDue(next); err != nil {
 			return ledger.Commit{}, err
 		}
 		if s.capture != nil { // else it never started, so its saved state is all that it has
-			setSaved(next, "", s.root, s.capture.Needs)
+			setSaved(next, "", s.saved.Root, s.capture.Needs)
 			next.OpenFileBytes, next.Saved.Untried = s.capture.OpenFileBytes, s.capture.Trial.Untried()
 		}
 		next.Incarnation = ""
 		next.Displaced = how.displaces
 		next.OnHold = how.hold
 		next.NotePause(how.key)
-		return ledger.Commit{Upload: up.id}, nil
+		return ledger.Commit{Upload: up.ID()}, nil
 	})
 	switch {
 	case s.capture == nil:
@@ -248,32 +249,23 @@ func (h *Host) runOnLocked(s *stopped) {
 	}
 }
 
-// flushStopped stores what was added to up. It returns the upload that saves' roots are then in.
-func (h *Host) flushStopped(ctx context.Context, up *upload, saves []*stopped) (*upload, error) {
-	saves = slices.DeleteFunc(slices.Clone(saves), func(s *stopped) bool { return s.capture == nil || s.err != nil })
-	if len(saves) == 0 {
-		return up, nil
-	}
-	var roots []snapshot.Root
+// flushStopped stores those of saves that have been added to up.
+func flushStopped(ctx context.Context, up *save.Upload, saves []*stopped) error {
+	var added []*save.Saved
 	for _, s := range saves {
-		roots = append(roots, s.root)
-	}
-	stored, err := h.flush(ctx, written{up, roots}, func(ctx context.Context, up *upload) (roots []snapshot.Root, err error) {
-		roots = make([]snapshot.Root, len(saves))
-		for i := 0; i < len(saves) && err == nil; i++ {
-			roots[i], err = up.add(ctx, saves[i].capture.Root, saves[i].box.record.Root)
+		if s.capture != nil && s.err == nil {
+			added = append(added, &s.saved)
 		}
-		return roots, err
-	})
-	for i, s := range saves {
-		s.root = stored.roots[i]
 	}
-	return stored.upload, err
+	if len(added) == 0 {
+		return nil
+	}
+	return up.Flush(ctx, added...)
 }
 
 // stopAndAddLocked captures a sandbox and adds it to up, when writing has room for it. A capture that had to wait
 // would be written to the disk meanwhile, and read back.
-func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, writing *semaphore.Weighted, how pause) (err error) {
+func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload, writing *semaphore.Weighted, how pause) (err error) {
 	b := s.box
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
@@ -308,7 +300,7 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *upload, wri
 	if err != nil {
 		return err
 	}
-	s.root, err = up.add(ctx, s.capture.Root, b.record.Root)
+	s.saved, err = up.Add(ctx, s.capture.Root, b.record.Root)
 	return err
 }
 

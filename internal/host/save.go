@@ -11,56 +11,29 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox"
-	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-const spareUploads = 4
-
-// An upload is open in the ledger (rule 2) until close, or until a commit closes it.
-type upload struct {
-	*pack.Uploader
-	host          *Host
-	rewriter      *snapshot.Rewriter
-	id            pack.UploadID
-	closed, ended bool
+func (h *Host) newPipeline() *save.Pipeline {
+	return save.New(save.Config{
+		Ledger: uploadLedger{h}, Store: h.writer(), Chunks: h.chunks, Keep: h.keep,
+		Check:   func(ctx context.Context) error { return h.checkStore(ctx, ctx) },
+		Written: func(bytes uint64) { h.written.Add(bytes) },
+	})
 }
 
-func (h *Host) openUploads() {
-	for {
-		id, err := h.ledger.OpenUpload(h.life, h.self)
-		if err != nil {
-			if sleep(h.life, time.Second) {
-				continue
-			}
-			return
-		}
-		select {
-		case h.uploads <- id:
-		case <-h.life.Done():
-			return
-		}
-	}
+type uploadLedger struct{ *Host }
+
+func (h uploadLedger) OpenUpload(ctx context.Context) (pack.UploadID, error) {
+	return h.ledger.OpenUpload(ctx, h.self)
 }
 
-func (h *Host) newUpload(ctx context.Context, uploader func(blob.Store, pack.UploadID, func(pack.ID, []byte)) *pack.Uploader) (up *upload, err error) {
-	if err := h.checkStore(ctx, ctx); err != nil {
-		return nil, err
-	}
-	up = &upload{host: h}
-	select {
-	case up.id = <-h.uploads:
-	default:
-		if up.id, err = h.ledger.OpenUpload(ctx, h.self); err != nil {
-			return nil, err
-		}
-	}
-	up.Uploader = uploader(h.writer(), up.id, h.keep)
-	up.rewriter = snapshot.NewRewriter(h.chunks, up.Uploader, pack.ID.IsScratch)
-	return up, nil
+func (h uploadLedger) CloseUpload(id pack.UploadID) {
+	go func() { _ = h.ledger.CloseUpload(h.life, h.self, id) }() // or else a renewal does
 }
 
 // keep caches a pack that has just been written, unless sandboxes are leaving in such numbers that it would only slow them.
@@ -70,38 +43,12 @@ func (h *Host) keep(id pack.ID, data []byte) {
 	}
 }
 
-// add moves a root out of scratch. It stores nothing that known has already.
-func (up *upload) add(ctx context.Context, root snapshot.Root, known ...snapshot.Root) (snapshot.Root, error) {
-	return up.rewriter.Rewrite(ctx, root, known...)
-}
-
-// close may be called again.
-func (up *upload) close() {
-	if up.ended {
-		return
-	}
-	up.ended = true
-	up.Abort()
-	up.host.written.Add(uint64(up.Bytes()))
-	if !up.closed {
-		go func() { _ = up.host.ledger.CloseUpload(up.host.life, up.host.self, up.id) }() // or else a renewal does
-	}
-}
-
 // spillStore is the pack.SpillStore of a host. Nothing is committed from its uploads, so their packs are collected once they close.
-type spillStore struct{ *Host }
-
-func (h spillStore) OpenUpload(ctx context.Context) (pack.UploadID, error) {
-	return h.ledger.OpenUpload(ctx, h.self)
-}
+type spillStore struct{ uploadLedger }
 
 func (h spillStore) Put(ctx context.Context, name string, data []byte) error {
 	h.written.Add(uint64(len(data)))
 	return h.writer().Put(ctx, name, data)
-}
-
-func (h spillStore) CloseUpload(id pack.UploadID) {
-	go func() { _ = h.ledger.CloseUpload(h.life, h.self, id) }() // or else a renewal does
 }
 
 // setSaved makes root the sandbox's last acknowledged state, under the name of a snapshot or none.
@@ -224,32 +171,25 @@ func (h *Host) verifyLoan(ctx context.Context, captured, saved snapshot.Root, up
 // publishLocked uploads what is new in a capture, beside its trial. After both it commits that as snap and as b's saved state.
 func (h *Host) publishLocked(ctx context.Context, b *box, capture *sandbox.Capture, snap *ledger.Snapshot, lenders []ledger.Record, timing *api.Timing) error {
 	began, root := time.Now(), capture.Root
-	up, err := h.newUpload(ctx, pack.NewUploader)
+	up, err := h.saves.Begin(ctx, save.Options{Hurry: true})
 	if err != nil {
 		return err
 	}
-	defer up.close()
+	defer up.Close()
 	known := []snapshot.Root{b.record.Root}
 	for _, lender := range lenders {
 		known = append(known, *ledger.RootOf(lender))
 	}
-	write := func(ctx context.Context, up *upload) ([]snapshot.Root, error) {
-		up.rewriter.Hurry = true
-		moved, err := up.add(ctx, root, known...)
-		return []snapshot.Root{moved}, err
-	}
-	roots, err := write(ctx, up)
+	saved, err := up.Add(ctx, root, known...)
 	if err != nil {
 		return err
 	}
-	stored, err := h.flush(ctx, written{up, roots}, write)
-	defer stored.close()
-	if err != nil {
+	if err := up.Flush(ctx, &saved); err != nil {
 		return err
 	}
-	up, snap.Root = stored.upload, stored.roots[0]
+	snap.Root = saved.Root
 	if len(lenders) > 0 {
-		if err := h.verifyLoan(ctx, root, snap.Root, up.id, known[1:]); err != nil {
+		if err := h.verifyLoan(ctx, root, snap.Root, up.ID(), known[1:]); err != nil {
 			return err
 		}
 	}
@@ -265,9 +205,11 @@ func (h *Host) publishLocked(ctx context.Context, b *box, capture *sandbox.Captu
 		snap.Parent, snap.Spec, next.Line = next.Line, next.Spec, snap.ID
 		setSaved(next, snap.ID, snap.Root, snap.Needs)
 		next.Saved.Untried = snap.Untried
-		return ledger.Commit{Upload: up.id, CloseUpload: true, Once: snap.ID, Holders: lenders, Put: []ledger.Record{snap}}, nil
+		return ledger.Commit{Upload: up.ID(), CloseUpload: true, Once: snap.ID, Holders: lenders, Put: []ledger.Record{snap}}, nil
 	})
-	up.closed = err == nil
+	if err == nil {
+		up.NoteClosed()
+	}
 	timing.EtcdUs = time.Since(tried).Microseconds()
 	return err
 }
