@@ -129,6 +129,15 @@ func (h *Host) outlastOtherEras() {
 	}
 }
 
+func (h *Host) hasOutlastedOtherEras() bool {
+	select {
+	case <-h.term.alone:
+		return true
+	default:
+		return false
+	}
+}
+
 // awaitOtherEras comes before any start from a claim.
 func (h *Host) awaitOtherEras(ctx context.Context) error {
 	select {

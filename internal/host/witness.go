@@ -72,14 +72,14 @@ func (h *Host) witnessSoon(ctx context.Context, rev int64) {
 
 // isWitnessed reports whether a start from record need not wait. A new child needs no witness: a restore can only remove it.
 func (h *Host) isWitnessed(record *ledger.Sandbox) bool {
-	return record.Epoch == 1 && record.Generation == 1 || h.witnesses.covered.Load() >= record.Rev
+	return record.Epoch == 1 && record.Generation == 1 || h.witnesses.covered.Load() >= record.Rev && h.hasOutlastedOtherEras()
 }
 
 // startBesideWitnessLocked restores b's sandbox while its witness is on its way, and lets its programs run only after that.
 // If the witness is slow or fails, it gives the restore up, and is not done.
 func (h *Host) startBesideWitnessLocked(ctx, life context.Context, b *box) (done bool, err error) {
 	// Nothing is restored from a store that may be the wrong one.
-	if took := time.Duration(h.witnesses.took.Load()); took == 0 || took > quickWitness/2 || h.storeUnchecked.Load() {
+	if took := time.Duration(h.witnesses.took.Load()); took == 0 || took > quickWitness/2 || h.storeUnchecked.Load() || !h.hasOutlastedOtherEras() {
 		return false, nil
 	}
 	life, giveUp := context.WithCancel(life)
