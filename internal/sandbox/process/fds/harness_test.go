@@ -76,7 +76,7 @@ func (b box) install(script string) {
 	const most = 8 << 20
 	for at := 0; at < len(archive); at += most {
 		piece := archive[at:min(at+most, len(archive))]
-		check(b.t, b.WriteFile(b.t.Context(), &api.WriteFileRequest{Path: "/tmp/archive", Data: piece, Offset: uint64(at), Keep: true}))
+		check(b.t, b.Files().WriteFile(b.t.Context(), &api.WriteFileRequest{Path: "/tmp/archive", Data: piece, Offset: uint64(at), Keep: true}))
 	}
 	b.sh("tar -C / --skip-old-files --keep-directory-symlink -xf /tmp/archive; rm /tmp/archive")
 }
@@ -133,7 +133,7 @@ func (b box) exec(req *api.ExecRequest) *output {
 	ctx, cancel := context.WithTimeout(b.t.Context(), patience)
 	defer cancel()
 	o := &output{}
-	if err := b.Exec(ctx, req, o.take); err != nil || o.code != 0 {
+	if err := b.Commands().Exec(ctx, req, o.take); err != nil || o.code != 0 {
 		b.t.Fatalf("%s: exit %d, %v\n%s", req.Script, o.code, err, o)
 	}
 	return o
@@ -161,7 +161,7 @@ func (b box) wait(command string) string {
 	ctx, cancel := context.WithTimeout(b.t.Context(), patience)
 	defer cancel()
 	o := &output{}
-	if err := b.Attach(ctx, &api.AttachRequest{Command: command}, o.take); err != nil {
+	if err := b.Commands().Attach(ctx, &api.AttachRequest{Command: command}, o.take); err != nil {
 		b.t.Fatalf("%v\n%s", err, o)
 	}
 	b.t.Logf("the command ended: %v", o.exit)
