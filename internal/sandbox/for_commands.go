@@ -37,6 +37,8 @@ func (s forCommands) EndWithInit()        { s.endWithInit(s.current()) }
 func (s forCommands) AwaitsHost() bool    { return s.awaitsHost() }
 func (s forCommands) LoseTo(cause error)  { s.loseTo(cause) }
 
+func (s forCommands) Inherited() int64 { return s.tree.DataBytes() + s.inheritedMemory }
+
 func (s forCommands) LookUpUser(name string) (files.User, error) { return s.rootFS().LookUpUser(name) }
 
 func (s forCommands) Call(ctx context.Context, f func(context.Context) error) error {

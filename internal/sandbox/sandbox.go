@@ -49,6 +49,8 @@ type Sandbox struct {
 	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
+	// inheritedMemory is the bytes of the memory that it started with.
+	inheritedMemory int64
 	// topBitInodes is as in State.
 	topBitInodes bool
 	// rewound is by how many nanoseconds its restore has put its clocks back.
@@ -57,8 +59,9 @@ type Sandbox struct {
 	leftImage time.Time
 	fromImage bool // see Options
 
-	grown   ownGrowth
-	reading reading
+	grown     ownGrowth
+	reading   reading
+	ownTimers ownTimers
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 

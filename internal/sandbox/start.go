@@ -103,6 +103,9 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		s.limits.Processes = levelOneProcesses
 	}
 	s.leaveImage(state, opts.FromImage)
+	for _, blob := range manifest.Memory {
+		s.inheritedMemory += blob.DataBytes()
+	}
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda

@@ -119,7 +119,7 @@ func (t *Table) watchTimers() {
 	defer panics.Recover(t.Sandbox.LoseTo)
 	l, watch := &t.late, process.TimerWatch{}
 	for interval := timerInterval; ; time.Sleep(interval) {
-		ctx, cancel := context.WithTimeout(t.Life, timerInterval)
+		ctx, cancel := context.WithTimeout(t.Life, stall.Tolerated)
 		due := t.Sandbox.DueSessions(ctx, &watch, horizonLooks*interval)
 		cancel()
 		t.mu.Lock()

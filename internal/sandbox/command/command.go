@@ -55,6 +55,8 @@ type Sandbox interface {
 	Network() *api.Network
 	// AwaitsHost reports whether it is being restored, or has a thread that may be waiting for its host.
 	AwaitsHost() bool
+	// Inherited is the most bytes of its files and memory that it can need from the store.
+	Inherited() int64
 	// TakeDiskFailure reports whether the kernel has told a program of one since the last call.
 	TakeDiskFailure() bool
 	// LostMemory says why its processes are gone for good, if they are.

@@ -42,13 +42,13 @@ func (t *Table) usedLocked(c *command) time.Duration {
 // watchDeadlineLocked has a running command killed once it has had all of its time.
 func (t *Table) watchDeadlineLocked(c *command) {
 	timeout := time.Duration(c.DeadlineNs - c.StartedNs)
-	overdrawn := c.account.Lost().Overdrawn(timeout)
-	left := timeout - t.usedLocked(c) - overdrawn
+	own, hosts := c.account.Lost().Split(timeout, t.Sandbox.Inherited())
+	left := timeout - t.usedLocked(c) - own - hosts
 	if left <= 0 && left > -silenceGrace && t.Sandbox.AwaitsHost() {
 		left += silenceGrace
 	}
 	if left <= 0 {
-		if overdrawn > stall.Tolerated {
+		if hosts > stall.Tolerated || own > stall.Tolerated && c.account.Behind() != "" {
 			c.account.Interrupt(keptWaiting)
 		} else if c.account.Behind() != "" && t.late.droppedNs.Load() > c.StartedNs {
 			c.account.Interrupt(copiesDropped)

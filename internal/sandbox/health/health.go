@@ -31,7 +31,7 @@ type Status struct {
 	At time.Time
 	// Outage is the first that there is of lazyfs, the store and the disk.
 	Outage stall.Outage
-	// The Work of these is since the Monitor began.
+	// The Work and Bytes of these are since the Monitor began.
 	Store, Disk stall.Part
 	// LastOutage is when the host was last fenced, or had an outage of over stall.Tolerated.
 	// LastSilentRead is when a read had last had no byte for that long, if only because the store was busy.
@@ -41,7 +41,7 @@ type Status struct {
 // Since returns the conditions since an earlier Status.
 func (s *Status) Since(earlier *Status) stall.Conditions {
 	since := func(now, then stall.Part) stall.Part {
-		now.Work -= then.Work
+		now.Work, now.Bytes = now.Work-then.Work, now.Bytes-then.Bytes
 		now.Busy = now.Busy || now.Work > 0
 		return now
 	}
@@ -62,7 +62,7 @@ type reading struct {
 // next is a pure function.
 func (s *Status) next(r reading) *Status {
 	n := &Status{At: r.at, LastOutage: s.LastOutage, LastSilentRead: s.LastSilentRead}
-	n.Store = stall.Part{Busy: r.store.Oldest > 0, Slow: r.store.Oldest > stall.LongestRead, Work: s.Store.Work + r.storeWork}
+	n.Store = stall.Part{Busy: r.store.Oldest > 0, Slow: r.store.Oldest > stall.LongestRead, Work: s.Store.Work + r.storeWork, Bytes: r.store.Bytes}
 	n.Disk = stall.Part{Slow: r.disk.slow, Work: s.Disk.Work + r.disk.work}
 	out := func(lasted time.Duration, cause stall.Cause, reason string) stall.Outage {
 		return stall.Outage{Since: r.at.Add(-lasted), Cause: cause, Reason: reason, Partial: reason == StoreDoubted}

@@ -18,6 +18,7 @@ package stall
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -73,6 +74,9 @@ type Lost struct {
 	By [none]time.Duration
 	// Loading is the part of it that a Verdict has called Waited.
 	Loading time.Duration
+	// Fetching is the part of that which was for the store, and Fetched how many bytes it has had for it.
+	Fetching time.Duration
+	Fetched  int64
 	// Interruption is the reason of the first fault that lasted longer than Tolerated, or was given to Interrupt.
 	Interruption string
 }
@@ -92,6 +96,14 @@ func (l Lost) Excused() time.Duration {
 // that keeps its host loading would never end.
 func (l Lost) Overdrawn(timeout time.Duration) time.Duration {
 	return max(l.Loading-max(timeout, LeastPatience), 0)
+}
+
+// Split divides what is Overdrawn in a sandbox that has inherited that many bytes. A cold host costs it one read of those, so
+// the time for that is in neither part. What it keeps fetching after that is its own doing. The rest is its host's.
+func (l Lost) Split(timeout time.Duration, inherited int64) (own, hosts time.Duration) {
+	hosts = Lost{Loading: l.Loading - l.Fetching}.Overdrawn(timeout)
+	again := 1 - min(MostFetches*float64(inherited)/float64(max(l.Fetched, 1)), 1)
+	return min(l.Overdrawn(timeout)-hosts, time.Duration(again*float64(l.Fetching))), hosts
 }
 
 type hold struct {
@@ -290,6 +302,10 @@ func (m *Meter) Charge(since time.Time, v Verdict) {
 		a.lost.By[v.Cause] += waited
 		a.lost.By[CPU] += cores
 		a.lost.Loading += waited
+		if v.Cause == Store && waited > 0 {
+			a.lost.Fetching += waited
+			a.lost.Fetched += max(v.Fetched, int64(waited.Seconds()*LeastFetchRate))
+		}
 		if waited+cores > 0 {
 			a.paidUntil = from.Add(waited + cores)
 		}
@@ -321,6 +337,18 @@ func (m *Meter) SetBack(late time.Duration, reason string) {
 	for a := range m.accounts {
 		a.lag.add(now, late, reason)
 	}
+}
+
+// Waits returns how long the sandbox has waited for cores and for data in all.
+func (m *Meter) Waits() time.Duration {
+	m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	return m.own.lost.By[CPU] + m.own.lost.Loading
+}
+
+// LongestDelay returns by how much such waits may put off a program's timer that was set for that long.
+func LongestDelay(span time.Duration) time.Duration {
+	return max(min(span, math.MaxInt64/MostTimerStretch)*MostTimerStretch, LeastPatience)
 }
 
 // Lag returns how late the sandbox is.

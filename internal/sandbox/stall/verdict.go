@@ -80,6 +80,8 @@ type Part struct {
 	Busy, Slow bool
 	// Work is how long what it has done for the whole host would take at the least speed.
 	Work time.Duration
+	// Bytes is how many the store has sent to the host.
+	Bytes int64
 	// Waiting counts the threads of all sandboxes that may be waiting for it.
 	Waiting int
 }
@@ -102,6 +104,8 @@ type Verdict struct {
 	// Waited is for its data or its disk, and is reported under Cause. Cores is for those. Both stop its deadlines.
 	Waited, Cores time.Duration
 	Cause         Cause
+	// Fetched is its share of the store's bytes.
+	Fetched int64
 	// Late is what a slow part has cost it, for Reason. It is negative if that part has done more than its least.
 	Late   time.Duration
 	Reason string
@@ -142,6 +146,7 @@ func Judge(l Look, c Conditions) (v Verdict) {
 	case l.Threads[ForFile]+l.Threads[ForMemory] > 0:
 		v.Waited, v.Cause = unanswered(answer), Host
 	}
+	v.Fetched = c.Store.Bytes * int64(l.Loading()) / int64(max(c.Store.Waiting, l.Loading(), 1))
 	// One that keeps all its cores busy meanwhile has lost nothing.
 	owed := l.Elapsed * time.Duration(l.CPUs)
 	v.Waited = min(v.Waited, max(owed-l.Used, 0))

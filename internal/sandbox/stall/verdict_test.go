@@ -128,3 +128,21 @@ func TestLoadingStopsADeadlineOnlyForSoLong(t *testing.T) {
 		}
 	}
 }
+
+// The command has a timeout of 20 s, and reads 8 MiB a second from a healthy store. Its sandbox has inherited 400 MiB.
+func TestOnlyFetchingItsDataOverAndOverUsesUpADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter := NewTracker().NewMeter()
+		command := meter.Open(Lost{})
+		look := Look{Elapsed: time.Second, CPUs: 2, Threads: threads{ForPage: 1}}
+		for second := 1; second <= 200; second++ {
+			since := time.Now()
+			time.Sleep(time.Second)
+			meter.Charge(since, Judge(look, Conditions{Store: Part{Busy: true, Bytes: 16 << 20, Waiting: 2}}))
+			own, hosts := command.Lost().Split(20*time.Second, 400<<20)
+			if want := time.Duration(max(second-100, 0)) * time.Second; own.Round(ms) != want || hosts != 0 {
+				t.Fatalf("after %d s, %v is its own and %v its host's", second, own, hosts)
+			}
+		}
+	})
+}

@@ -8,7 +8,7 @@ import pytest
 from forkyard import CommandTimeout
 
 from .bad_store import Endpoint, url
-from .rig import control
+from .rig import control, expect, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
@@ -17,7 +17,8 @@ def burn(seconds):
     return f"python3 -Sc 'import time\nwhile time.process_time() < {seconds}: pass'"
 
 
-def test_cold_reads_of_a_healthy_store_use_up_no_deadline(cluster):
+def far_from_its_files(cluster, warm="cat /dev/null"):
+    """Returns a sandbox that takes over 4 s to read /*.data from a healthy store."""
     store = Endpoint({})
     yard = cluster.start("--store", url(store))
     with yard.create("base") as parent:
@@ -26,12 +27,35 @@ def test_cold_reads_of_a_healthy_store_use_up_no_deadline(cluster):
             snapshot = parent.snapshot()
     box = snapshot.fork()[0]
     yard.evict()
-    box.exec("cat /dev/null")
+    box.exec(warm)
     store.fault = "distant"
+    return box
+
+
+def test_cold_reads_of_a_healthy_store_use_up_no_deadline(cluster):
+    box = far_from_its_files(cluster)
     began = time.monotonic()
     result = box.exec("cat /*.data >/dev/null", timeout=2)
     control(time.monotonic() - began > 2, True)
     assert result.stalled_by["store"] > 1
+
+
+def test_cold_reads_of_a_healthy_store_use_up_no_timer_of_the_program(cluster):
+    box = far_from_its_files(cluster, warm="timeout 100 cat /dev/null")
+    expect("on a cold host", verdict(box.exec, "timeout 3 cat /*.data >/dev/null"), "", "excused")
+
+
+@pytest.mark.bug("CHK-21", "on a cold host: late")
+def test_cold_reads_of_a_healthy_store_pass_no_deadline_on_the_clock(cluster):
+    box = far_from_its_files(cluster)
+    expect("on a cold host", verdict(box.exec, "cat /*.data >/dev/null; ((SECONDS < 3)) || echo late"), "", "excused")
+
+
+@pytest.mark.bug("CHK-22", "beside a reader: slept")
+def test_a_cold_reader_puts_off_no_deadline_of_a_sleeper(cluster):
+    box = far_from_its_files(cluster, warm="cat /dev/null; sleep 0")
+    got = verdict(box.exec, "cat /*.data >/dev/null & sleep 4; echo slept", timeout=2)
+    expect("beside a reader", got, "CommandTimeout")
 
 
 def test_only_a_wait_for_the_cores_that_it_is_owed_stops_a_deadline(cluster):
