@@ -79,15 +79,19 @@ func (p *process) register(role ledger.Role, renewed func(sent time.Time)) (*led
 	return inc, nil
 }
 
-func runHost(p *process) {
-	h := &simHost{process: p, copies: map[string]*liveCopy{}}
-	var err error
+func startHost(p *process) (h *simHost, err error) {
+	h = &simHost{process: p, copies: map[string]*liveCopy{}}
 	if h.inc, err = p.register(ledger.Host, h.prolong); err != nil {
-		return
+		return nil, err
 	}
 	go h.extend(time.Duration(1 + p.rand.Int64N(int64(ledger.RenewInterval))))
 	p.locked(func() { p.hosts = append(p.hosts, h) })
-	for p.ctx.Err() == nil {
+	return h, nil
+}
+
+func runHost(p *process) {
+	h, err := startHost(p)
+	for err == nil && p.ctx.Err() == nil {
 		switch n := p.rand.IntN(12); {
 		case n < 2:
 			p.do("start", h.reconcile)

@@ -90,9 +90,16 @@ func (w *world) importImage() {
 // checkRecords runs after every write to etcd or the store.
 func (w *world) checkRecords() {
 	now := map[string]ledger.Record{}
-	roots := must(w.truth.ReadRoots(w.t.Context(), 0, func(r ledger.Record) { now[r.String()] = r }))
+	var sandboxes []*ledger.Sandbox
+	roots := must(w.truth.ReadRoots(w.t.Context(), 0, func(r ledger.Record) {
+		now[r.String()] = r
+		if s, ok := r.(*ledger.Sandbox); ok {
+			sandboxes = append(sandboxes, s)
+		}
+	}))
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.checkOwners(sandboxes)
 	// This finds a loss even if no collector happens to come by in time.
 	for _, name := range w.bucket.names(pack.Prefix) {
 		id := must(pack.Parse(name))

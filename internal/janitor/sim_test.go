@@ -316,7 +316,10 @@ func (w *world) decide(c *call, now time.Time) (applied bool, reply error, dies 
 }
 
 // simulate runs one world from start to finish.
-func simulate(t *testing.T, seed uint64, faults float64, crash *crash) *world {
+func simulate(t *testing.T, seed uint64, faults float64, crash *crash, lives ...func(*process)) *world {
+	if lives == nil {
+		lives = []func(*process){runHost, runHost, runHost, runGateway, runGateway, runJanitor, runJanitor, runFailover, runFailover}
+	}
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), etcd: kvtest.New(), bucket: newBucket(), faults: faults, crash: crash,
 		testimony: newTestimony(), longest: map[string]int{}, counts: map[string]int{},
@@ -328,7 +331,7 @@ func simulate(t *testing.T, seed uint64, faults float64, crash *crash) *world {
 		w.importImage()
 		ctx, stop := context.WithCancel(t.Context())
 		var actors sync.WaitGroup
-		for i, life := range []func(*process){runHost, runHost, runHost, runGateway, runGateway, runJanitor, runJanitor, runFailover, runFailover} {
+		for i, life := range lives {
 			actors.Go(func() { w.supervise(ctx, fmt.Sprint("actor", i), rand.New(rand.NewPCG(seed, uint64(i+1))), life) })
 		}
 		for step := 0; step < simSteps && !t.Failed(); step++ {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -17,6 +18,8 @@ type change struct {
 	// Unlike writes, several changes of a batch may have the same one.
 	hints []string
 	bytes int
+	// members is what it does in groups. Such a change is sent only as part of a bundle.
+	members []*memberEdit
 }
 
 // opBytes is more than an operation's framing takes.
@@ -46,11 +49,36 @@ func (c *change) delete(key string) {
 	c.bytes += len(key) + opBytes
 }
 
+// write adds other's writes and hints.
+func (c *change) write(other *change) {
+	for _, op := range other.writes {
+		c.writes, c.bytes = append(c.writes, op), c.bytes+len(op.Key)+len(op.Value)+opBytes
+	}
+	for _, key := range other.hints {
+		c.hint(key)
+	}
+}
+
+// reindex writes the difference between two sets of index entries.
+func (c *change) reindex(before, after []string) {
+	for _, key := range before {
+		if !slices.Contains(after, key) {
+			c.delete(key)
+		}
+	}
+	for _, key := range after {
+		if !slices.Contains(before, key) {
+			c.put(key, nil)
+		}
+	}
+}
+
 // probes reads the guards' keys at rev.
 func (c *change) probes(rev int64) []kv.Op {
 	ops := make([]kv.Op, len(c.guards))
 	for i, guard := range c.guards {
-		ops[i] = kv.Get(guard.Key).Keys().At(rev)
+		ops[i] = kv.Get(guard.Key).At(rev)
+		ops[i].KeysOnly = !errors.Is(c.refusals[i], errGroupChanged)
 	}
 	return ops
 }
@@ -58,7 +86,12 @@ func (c *change) probes(rev int64) []kv.Op {
 // verdict returns the refusal of the first guard that fails on what probes read.
 func (c *change) verdict(replies []kv.Reply) error {
 	for i, guard := range c.guards {
-		if !guard.Holds(replies[i].One()) {
+		switch now := replies[i].One(); {
+		case guard.Holds(now):
+		case errors.Is(c.refusals[i], errGroupChanged):
+			now.Key = guard.Key // also if it is absent
+			return &newerGroup{now}
+		default:
 			return c.refusals[i]
 		}
 	}

@@ -19,8 +19,10 @@ import (
 // formatVersion 1 is the same, but its writers did not stamp shards.
 const formatVersion = 2
 
-func marshal(m proto.Message) ([]byte, error) {
-	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{formatVersion}, m)
+func marshal(m proto.Message) ([]byte, error) { return appendMessage([]byte{formatVersion}, m) }
+
+func appendMessage(to []byte, m proto.Message) ([]byte, error) {
+	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(to, m)
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
@@ -132,8 +134,15 @@ func decodeTime(us int64) time.Time {
 }
 
 func (s *Sandbox) encode() ([]byte, error) {
+	m := s.fields()
+	m.Root = encodeRoot(s.Root)
+	return marshal(m)
+}
+
+// fields returns all of s but its root.
+func (s *Sandbox) fields() *recordpb.Sandbox {
 	m := &recordpb.Sandbox{
-		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec, Labels: s.Labels,
+		Needs: s.Needs, Spec: s.Spec, Labels: s.Labels,
 		Created: encodeTime(s.Created), Expires: encodeTime(s.Expires), TtlNs: int64(s.TTL),
 		Parent: s.Parent, Line: s.Line, Incarnation: string(s.Incarnation), Epoch: s.Epoch, Generation: s.Generation,
 		Failed: s.Failed, Destroyed: s.Destroyed, Displaced: s.Displaced, Saved: s.Saved, LastKey: s.LastKey,
@@ -144,7 +153,7 @@ func (s *Sandbox) encode() ([]byte, error) {
 	if !m.RunsOnRoot {
 		m.Running = encodePacks(s.Running)
 	}
-	return marshal(m)
+	return m
 }
 
 func decodeSandbox(p kv.Pair) (*Sandbox, error) {
@@ -156,23 +165,29 @@ func decodeSandbox(p kv.Pair) (*Sandbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	s, err := sandboxOf(p, &m, root)
+	if err == nil {
+		s.landed(p.Rev)
+	}
+	return s, err
+}
+
+func sandboxOf(p kv.Pair, m *recordpb.Sandbox, root snapshot.Root) (*Sandbox, error) {
 	running, ok := decodePacks(m.Running)
 	if !ok {
 		return nil, damaged(p, "bad running packs")
 	}
 	if m.RunsOnRoot {
-		running = slices.Clone(root.Packs)
+		running = slices.Clip(root.Packs)
 	}
-	s := &Sandbox{
+	return &Sandbox{
 		ID: strings.TrimPrefix(p.Key, sandboxPrefix), Root: root, Needs: m.Needs, Spec: m.Spec, Labels: m.Labels,
 		Created: decodeTime(m.Created), Expires: decodeTime(m.Expires), TTL: time.Duration(m.TtlNs),
 		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation,
 		Failed: m.Failed, Destroyed: m.Destroyed, Displaced: m.Displaced, Saved: m.Saved, LastKey: m.LastKey, Running: running,
 		FromBackup: m.FromBackup, lapsed: m.Lapsed, PauseKey: m.PauseKey, ResumeKey: m.ResumeKey, OnHold: m.OnHold, earlierKeys: m.IdleKeys, bytes: int64(len(p.Value)), Starting: m.Starting, OpenFileBytes: m.OpenFileBytes,
 		AskedAt: decodeTime(m.AskedAt),
-	}
-	s.landed(p.Rev)
-	return s, nil
+	}, nil
 }
 
 func (s *Snapshot) encode() ([]byte, error) {

@@ -80,25 +80,41 @@ func OnceFor(kind string, target *api.Target) string {
 // and returns the outcome of each. They may share an upload, if none closes it.
 func (l *Ledger) CommitEach(ctx context.Context, commits []Commit) []error {
 	errs := make([]error, len(commits))
-	var changes []*change
-	var which []int
+	var plain, grouped []*change
+	which := make(map[*change]int, len(commits))
 	for i, c := range commits {
 		ch, err := c.change()
 		var done func()
 		if err == nil {
 			done, err = l.admit(ctx, &c, ch)
 		}
-		if errs[i] = err; err == nil {
-			defer done()
-			changes, which = append(changes, ch), append(which, i)
-		}
-	}
-	for n, r := range l.submit(ctx, changes...) {
-		rev, err := l.wait(r)
-		if errs[which[n]] = err; err != nil {
+		if errs[i] = err; err != nil {
 			continue
 		}
-		for _, record := range commits[which[n]].Put {
+		defer done()
+		if which[ch] = i; len(ch.members) == 0 {
+			plain = append(plain, ch)
+		} else {
+			grouped = append(grouped, ch)
+		}
+	}
+	for _, r := range slices.Concat(l.submit(ctx, plain...), l.submitToGroups(ctx, grouped)) {
+		wait, i := l.wait, which[r.change]
+		if len(r.members) > 0 {
+			wait = l.waitForGroup
+		}
+		rev, err := wait(r)
+		if errs[i] = err; err != nil {
+			continue
+		}
+		for _, m := range r.members {
+			if m.leaves {
+				m.record.group, m.record.lifeRev = nil, 0
+			} else if m.next != nil {
+				m.record.lifeRev = m.next.lifeRev
+			}
+		}
+		for _, record := range commits[i].Put {
 			record.landed(rev)
 		}
 	}
@@ -133,7 +149,7 @@ func (c *Commit) change() (*change, error) {
 	}
 	held := map[pack.ID]bool{}
 	for _, r := range slices.Concat(c.Put, c.Delete, c.Holders) {
-		ch.require(kv.Unchanged(r.key(), r.revision()), &ConflictError{r})
+		ch.requireUnchanged(r)
 		if was := r.stored(); was != nil {
 			for _, id := range was.packs() {
 				held[id] = true
@@ -180,7 +196,32 @@ func (c *Commit) put(ch *change, r Record, held map[pack.ID]bool) error {
 			return invalid("%v refers to pack %v, which neither the upload nor a named record holds", r, id)
 		}
 	}
-	return ch.putRecord(r)
+	m := ch.member(r)
+	if m == nil {
+		return ch.putRecord(r)
+	}
+	m.next = m.record.rewritten()
+	err := m.alone.putAlone(*m.next)
+	ch.bytes += m.alone.bytes
+	return err
+}
+
+func (c *change) requireUnchanged(r Record) {
+	if was, ok := r.stored().(*Sandbox); !ok || was.group == nil {
+		c.require(kv.Unchanged(r.key(), r.revision()), &ConflictError{r})
+	} else if c.member(r) == nil {
+		c.members = append(c.members, &memberEdit{record: r.(*Sandbox), was: was})
+	}
+}
+
+// member returns nil unless r is in a group.
+func (c *change) member(r Record) *memberEdit {
+	for _, m := range c.members {
+		if r == Record(m.record) {
+			return m
+		}
+	}
+	return nil
 }
 
 func (c *Commit) checkSandbox(ch *change, s *Sandbox) error {
@@ -224,7 +265,11 @@ func (c *Commit) delete(ch *change, r Record) {
 		}
 		ch.hint(shrunkPrefix + Family(s.ID))
 	}
-	ch.deleteRecord(r)
+	if m := ch.member(r); m != nil {
+		m.deletes = true
+	} else {
+		ch.deleteRecord(r)
+	}
 }
 
 func (c *change) requireLive(id IncarnationID) {
@@ -250,17 +295,7 @@ func (c *change) putRecord(r Record) error {
 	if was := r.stored(); was != nil {
 		before = was.indexKeys()
 	}
-	after := r.indexKeys()
-	for _, key := range before {
-		if !slices.Contains(after, key) {
-			c.delete(key)
-		}
-	}
-	for _, key := range after {
-		if !slices.Contains(before, key) {
-			c.put(key, nil)
-		}
-	}
+	c.reindex(before, r.indexKeys())
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,14 +27,20 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 		rev, listed := page[prefix+timeKey(end)+id]
 		return listed && !end.IsZero() && clock.Over(rev, life, end)
 	}
-	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
-		records, err := l.GetSandboxes(ctx, suffixes(pairs, sandboxExpiryPrefix, timeLen))
+	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
+		records, err := l.GetSandboxes(ctx, idsUnder(suffixes(pairs, sandboxExpiryPrefix, timeLen)))
 		if err != nil {
 			return err
 		}
 		page := revisions(pairs)
 		overdue := func(s *Sandbox) bool {
-			return s != nil && !s.Destroyed && s.mortal() && over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
+			switch {
+			case s == nil || s.Destroyed || !s.mortal():
+				return false
+			case s.group != nil:
+				return clock.Over(cmp.Or(s.lifeRev, s.Rev), s.life(), s.Expires)
+			}
+			return over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
 		}
 		var running, ended []*Sandbox
 		var lapses []Commit
@@ -99,7 +106,8 @@ func (l *Ledger) Insist(ctx context.Context, inc *Incarnation, id string) error 
 
 // GiveWay waits a little if s's host has insisted. It fails with a *ConflictError once the record has changed.
 func (l *Ledger) GiveWay(ctx context.Context, s *Sandbox) error {
-	for began := time.Now(); !s.Paused() && time.Since(began) < longestGivingWay; {
+	// A member has not been renewed alone, or it would have left its group.
+	for began := time.Now(); !s.Paused() && s.group == nil && time.Since(began) < longestGivingWay; {
 		res, err := l.read(ctx, kv.Get(s.key()).Keys(), kv.Get(ownerPrefix+string(s.Incarnation)+s.ID).Keys())
 		switch {
 		case err != nil:

@@ -12,6 +12,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 const (
@@ -41,11 +42,11 @@ var (
 //
 // If key has been used, Fork returns what Forked does and repeated is true.
 func (l *Ledger) Fork(ctx context.Context, key string, source Record, children []*Sandbox) (_ []*Sandbox, repeated bool, err error) {
-	f, err := newFork(key, source, children, l.BatchBytes/2)
+	f, err := newFork(key, source, children, l.BatchBytes/2, l.Level() >= level.Two)
 	if err != nil {
 		return nil, false, err
 	}
-	var bytes int64
+	bytes := f.spared
 	for _, part := range f.parts {
 		bytes += int64(part.bytes)
 	}
@@ -159,9 +160,11 @@ type fork struct {
 	receipt  *recordpb.Family
 	parts    []change
 	children [][]*Sandbox // by part
+	// spared is what its groups take less than a record for each would.
+	spared int64
 }
 
-func newFork(key string, source Record, children []*Sandbox, partBytes int) (*fork, error) {
+func newFork(key string, source Record, children []*Sandbox, partBytes int, inGroups bool) (*fork, error) {
 	if key == "" || len(children) == 0 || len(children) > MaxFork {
 		return nil, invalid("a fork needs a key, and 1 to %d children", MaxFork)
 	}
@@ -193,7 +196,12 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int) (*fo
 				labels[hash] = true
 			}
 		}
-		if err := f.add(s, partBytes); err != nil {
+		if !s.Paused() {
+			s.Running = s.Root.Packs
+		}
+	}
+	for siblings := range slices.Chunk(children, GroupSize) {
+		if err := f.add(siblings, partBytes, inGroups); err != nil {
 			return nil, err
 		}
 	}
@@ -204,18 +212,47 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int) (*fo
 	return f, nil
 }
 
-func (f *fork) add(s *Sandbox, partBytes int) error {
+// add makes a group of siblings if it may, and if they are several, alike and light.
+func (f *fork) add(siblings []*Sandbox, partBytes int, asGroup bool) error {
+	first := siblings[0]
+	unlike := func(s *Sandbox) bool { return s.Incarnation != first.Incarnation || !s.Expires.Equal(first.Expires) }
+	if asGroup && len(siblings) > 1 && !slices.ContainsFunc(siblings, unlike) {
+		g := &group{name: groupOf(first.ID), members: siblings}
+		value, light, err := g.encode()
+		if err != nil {
+			return err
+		}
+		if light {
+			ref := &groupRef{name: g.name}
+			ref.latest.Store(&kv.Pair{Key: sandboxPrefix + g.name, Value: value})
+			for _, s := range siblings {
+				s.group = ref
+			}
+			f.spared += int64(len(siblings)-1) << (10 + g.weight)
+			f.partFor(siblings, partBytes).putGroup(new(group), g, value)
+			return nil
+		}
+	}
+	for i, s := range siblings {
+		if err := f.partFor(siblings[i:i+1], partBytes).putRecord(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// partFor returns the part that is to write children, which have one host and one record.
+func (f *fork) partFor(children []*Sandbox, partBytes int) *change {
 	n := len(f.parts) - 1
 	if n < 0 || len(f.parts[n].guards) >= kv.MaxNestedCmps-forkReserve ||
-		len(f.parts[n].writes) >= kv.MaxNestedWrites-MaxLabels-2*forkReserve || f.parts[n].bytes >= partBytes {
+		len(f.parts[n].writes) >= kv.MaxNestedWrites-MaxLabels-3*forkReserve || f.parts[n].bytes >= partBytes {
 		f.parts, f.children, n = append(f.parts, change{}), append(f.children, nil), n+1
 	}
-	if !s.Paused() {
-		s.Running = s.Root.Packs
-		f.parts[n].requireLive(s.Incarnation)
+	if !children[0].Paused() {
+		f.parts[n].requireLive(children[0].Incarnation)
 	}
-	f.children[n] = append(f.children[n], s)
-	return f.parts[n].putRecord(s)
+	f.children[n] = append(f.children[n], children...)
+	return &f.parts[n]
 }
 
 // begin returns a change that needs the key to be free and the source unchanged.
@@ -256,7 +293,9 @@ func (l *Ledger) tryFork(ctx context.Context, f *fork) (err error) {
 	}
 	for i, children := range f.children {
 		for _, s := range children {
-			s.landed(revs[i])
+			if s.landed(revs[i]); s.group != nil {
+				s.group.latest.Load().Rev = revs[i] // nobody else has it yet
+			}
 		}
 	}
 	return nil
@@ -343,18 +382,16 @@ func (l *Ledger) abortFork(ctx context.Context, p PendingFork) error {
 		}
 	}
 	for {
-		// A child has at most three keys.
-		reply, err := l.readOne(ctx, kv.Prefix(sandboxPrefix+p.family).First(kv.MaxNestedWrites/4))
+		// A child or a group has at most four keys.
+		reply, err := l.readOne(ctx, kv.Prefix(sandboxPrefix+p.family).First(kv.MaxNestedWrites/5))
 		if err != nil {
 			return err
 		}
 		ch := p.guarded()
 		for _, pair := range reply.Pairs {
-			child, err := decodeSandbox(pair)
-			if err != nil {
+			if err := ch.rewrite(pair, func([]*Sandbox) []*Sandbox { return nil }); err != nil {
 				return err
 			}
-			ch.deleteRecord(child)
 		}
 		last := reply.Count == len(reply.Pairs)
 		if last {

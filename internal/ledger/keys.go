@@ -16,7 +16,7 @@ import (
 // The key space. Keys are short because etcd holds every one in memory.
 const (
 	// Roots.
-	sandboxPrefix  = "fy/s/" // + id
+	sandboxPrefix  = "fy/s/" // + id, or a group's name
 	snapshotPrefix = "fy/n/" // + id
 	imagePrefix    = "fy/i/" // + name
 	uploadPrefix   = "fy/u/" // + incarnation + upload
@@ -36,6 +36,7 @@ const (
 	// Indexes, written in the same transaction as their records.
 	snapshotLabelPrefix  = "fy/k/" // + label hash + id
 	ownerPrefix          = "fy/o/" // + incarnation + id
+	groupSizePrefix      = "fy/a/" // + weight + members + group
 	stampPrefix          = "fy/c/" // + shard: the last transaction that may have changed it
 	tombstonePrefix      = "fy/t/" // + id
 	sandboxExpiryPrefix  = "fy/e/" // + time + id
@@ -85,7 +86,10 @@ func randomName() string { return DeriveID(rand.Text()) }
 
 func familyName(key string) string { return DeriveID("fork", key) }
 
-func childID(family string, i int) string { return fmt.Sprintf("%s%0*x", family, childLen, i) }
+func childID(family string, i int) string { return family + hexDigits(int64(i), childLen) }
+
+// hexDigits writes n in that many digits, which must be enough.
+func hexDigits(n int64, digits int) string { return strconv.FormatInt(n|1<<(4*digits), 16)[1:] }
 
 // Family returns what a sandbox's id shares with those of its siblings.
 func Family(id string) string { return id[:min(len(id), nameLen)] }
@@ -102,7 +106,7 @@ func labelHashes(labels map[string]string) []string {
 
 // timeKey rounds up, so that nothing is due early.
 func timeKey(t time.Time) string {
-	return fmt.Sprintf("%0*x", timeLen, min(max(t.UnixMilli()+1, 0), 1<<(4*timeLen)-1))
+	return hexDigits(min(max(t.UnixMilli()+1, 0), 1<<(4*timeLen)-1), timeLen)
 }
 
 // suffix returns what follows prefix and skip more bytes in key.

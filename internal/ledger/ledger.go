@@ -51,6 +51,7 @@ type Ledger struct {
 	clusterRev atomic.Int64
 	level      atomic.Uint32
 	lanes      lanes
+	groups     groupWrites
 	space      space
 	// reading counts the records that a host is reading in bulk. It is nil for any other role.
 	reading atomic.Pointer[semaphore.Weighted]
@@ -83,6 +84,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 // OpenStore is Open on any store, which it takes over.
 func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
 	l := &Ledger{BatchBytes: maxBytes, store: store, lanes: lanes{name: randomName()}, opened: time.Now()}
+	l.groups.busy = map[string]bool{}
 	l.closed, l.close = context.WithCancel(context.Background())
 	reads := []kv.Op{kv.Get(clusterKey), kv.Get(levelKey)}
 	res, err := l.retry(ctx, kv.Txn{

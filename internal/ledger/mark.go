@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -170,18 +171,25 @@ func (l *Ledger) VoidRestored(ctx context.Context) error {
 // raiseGenerations tells every client that its sandbox may have gone back (rule 6).
 func (l *Ledger) raiseGenerations(ctx context.Context, floor kv.Pair) error {
 	generation, _ := binary.Uvarint(floor.Value)
+	raise := func(all []*Sandbox) []*Sandbox {
+		for _, s := range all {
+			if s.Generation < generation {
+				s.Generation, s.FromBackup = generation, true
+			}
+		}
+		return all
+	}
 	return l.eachPage(ctx, kv.Prefix(sandboxPrefix), func(pairs []kv.Pair) error {
 		var changes []*change
 		for _, p := range pairs {
-			s, err := decodeSandbox(p)
-			if err != nil || s.Generation >= generation { // nobody can use one that is damaged
+			all, err := decodeSandboxes(p)
+			if err != nil || !slices.ContainsFunc(all, func(s *Sandbox) bool { return s.Generation < generation }) { // nobody can use one that is damaged
 				continue
 			}
-			s.Generation, s.FromBackup = generation, true
 			ch := new(change)
 			ch.require(kv.Unchanged(floorKey, floor.Rev), ErrConflict)
 			ch.require(kv.Unchanged(p.Key, p.Rev), ErrConflict)
-			if err := ch.putRecord(s); err != nil {
+			if err := ch.rewrite(p, raise); err != nil {
 				return err
 			}
 			changes = append(changes, ch)

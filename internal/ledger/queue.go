@@ -42,6 +42,8 @@ type request struct {
 	*change
 	ctx  context.Context
 	done chan struct{}
+	// then, if set, is called once done is closed, with no lock held.
+	then func()
 	// batch is what it was sent with, under lanes.mu.
 	batch []*request
 	// Set before done is closed.
@@ -84,21 +86,32 @@ func (l *Ledger) applyEach(ctx context.Context, changes []*change) []error {
 
 func (l *Ledger) submit(ctx context.Context, changes ...*change) []*request {
 	requests := make([]*request, len(changes))
+	for i, c := range changes {
+		requests[i] = &request{change: c, ctx: ctx, done: make(chan struct{})}
+	}
+	l.enqueue(requests)
+	return requests
+}
+
+func (l *Ledger) enqueue(requests []*request) {
 	q := &l.lanes
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for i, c := range changes {
-		r := &request{change: c, ctx: ctx, done: make(chan struct{})}
-		requests[i] = r
-		if len(c.guards) > kv.MaxNestedCmps || len(c.writes) > kv.MaxNestedWrites || c.bytes > maxBytes {
-			r.err = invalid("too large for one transaction: %d guards, %d writes, %d bytes", len(c.guards), len(c.writes), c.bytes)
-			close(r.done)
-			continue
+	for _, r := range requests {
+		if len(r.guards) > kv.MaxNestedCmps || len(r.writes) > kv.MaxNestedWrites || r.bytes > maxBytes {
+			r.dropLocked(invalid("too large for one transaction: %d guards, %d writes, %d bytes", len(r.guards), len(r.writes), r.bytes))
+		} else {
+			q.queue = append(q.queue, r)
 		}
-		q.queue = append(q.queue, r)
 	}
 	l.dispatchLocked()
-	return requests
+}
+
+// dropLocked ends a request that has not been sent.
+func (r *request) dropLocked(err error) {
+	if r.finish(0, err); r.then != nil {
+		go r.then()
+	}
 }
 
 // dispatchLocked sends as much of the queue as lanes and the window allow.
@@ -220,8 +233,7 @@ func (q *lanes) takeLocked(limit int) (batch []*request, bytes int) {
 		}
 		seen++
 		if err := r.ctx.Err(); err != nil {
-			r.err = fmt.Errorf("%w: %w", ErrUnavailable, err)
-			close(r.done)
+			r.dropLocked(fmt.Errorf("%w: %w", ErrUnavailable, err))
 			continue
 		}
 		shared := slices.Clone(r.hints)
@@ -265,7 +277,9 @@ func (l *Ledger) drive(ln *lane, batch []*request, bytes int) {
 		if err != nil {
 			r.err = err
 		}
-		close(r.done)
+		if close(r.done); r.then != nil {
+			r.then()
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -35,12 +36,14 @@ func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op i
 	}
 	for i, reply := range res.Replies[:len(ops)] {
 		for _, p := range reply.Pairs {
-			s, err := decodeSandbox(p)
+			all, err := decodeSandboxes(p)
 			if err != nil {
 				return nil, err
 			}
-			if !hidden[Family(s.ID)] {
-				visit(i, s)
+			for _, s := range all {
+				if !hidden[Family(s.ID)] {
+					visit(i, s)
+				}
 			}
 		}
 	}
@@ -54,7 +57,7 @@ func (l *Ledger) GetSandboxes(ctx context.Context, ids []string) ([]*Sandbox, er
 	if len(ids) == 0 {
 		return records, nil
 	}
-	size, reading := kv.MaxOps-1, l.reading.Load()
+	size, reading := 4*GroupSize, l.reading.Load()
 	paced := reading != nil && len(ids) > 1
 	if paced {
 		size = hostReads
@@ -66,17 +69,49 @@ func (l *Ledger) GetSandboxes(ctx context.Context, ids []string) ([]*Sandbox, er
 			}
 			defer reading.Release(int64(len(ids)))
 		}
-		ops := make([]kv.Op, len(ids))
-		for i, id := range ids {
-			ops[i] = kv.Get(sandboxPrefix + id)
-		}
-		_, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) { records[start+i] = s })
-		return err
+		return l.getInto(ctx, ids, records[start:])
 	})
 	if err != nil {
 		return nil, err
 	}
 	return records, nil
+}
+
+// getInto reads each id's own key and its group's at one revision. Neighbours in ids that can share a group take one read.
+func (l *Ledger) getInto(ctx context.Context, ids []string, records []*Sandbox) error {
+	for len(ids) > 0 {
+		var ops []kv.Op
+		var runs [][2]int // of ids, by op
+		end := 0
+		for end < len(ids) && len(ops)+2 < kv.MaxOps {
+			start, name := end, groupOf(ids[end])
+			for end++; end < len(ids) && name != "" && groupOf(ids[end]) == name; {
+				end++
+			}
+			op := kv.Get(sandboxPrefix + slices.Min(ids[start:end]))
+			if end-start > 1 {
+				op.End = sandboxPrefix + name + "\x00"
+			} else if name != "" {
+				ops, runs = append(ops, kv.Get(sandboxPrefix+name)), append(runs, [2]int{start, end})
+			}
+			ops, runs = append(ops, op), append(runs, [2]int{start, end})
+		}
+		_, err := l.readSandboxes(ctx, ops, func(op int, s *Sandbox) {
+			for i, taken := runs[op][0], false; i < runs[op][1]; i++ {
+				if ids[i] == s.ID {
+					if records[i] = s; taken {
+						records[i] = new(*s)
+					}
+					taken = true
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+		ids, records = ids[end:], records[end:]
+	}
+	return nil
 }
 
 // GetSandbox returns one record, which may be a tombstone, or ErrNotFound.
@@ -95,7 +130,18 @@ func (l *Ledger) GetSandbox(ctx context.Context, id string) (*Sandbox, error) {
 // incarnation. Some may belong to a pending fork, and have no record yet.
 func (l *Ledger) OwnedBy(ctx context.Context, id IncarnationID) ([]string, error) {
 	prefix := ownerPrefix + string(id)
-	return l.readIndex(ctx, kv.Prefix(prefix), prefix)
+	res, err := l.read(ctx, kv.Prefix(prefix).Keys())
+	if err != nil {
+		return nil, err
+	}
+	names := suffixes(res.Replies[0].Pairs, prefix, 0)
+	ids, err := l.membersOn(ctx, id, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isGroup(name) }), res.Rev)
+	if err != nil {
+		return nil, err
+	}
+	ids = append(ids, slices.DeleteFunc(names, isGroup)...)
+	slices.Sort(ids)
+	return ids, nil
 }
 
 // readIndex returns the suffixes of the keys that op reads.
@@ -160,14 +206,16 @@ func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, pa
 			return nil, "", err
 		}
 	}
-	for len(found) < limit {
-		ops, end, err := l.nextRanges(ctx, index, page, limit-len(found))
+	// Without an index, how many sandboxes a key holds is learnt on the way.
+	for perKey := GroupSize; len(found) < limit; {
+		ops, end, err := l.nextRanges(ctx, index, page, limit-len(found), perKey)
 		if err != nil {
 			return nil, "", err
 		}
 		byOp := make([][]*Sandbox, len(ops))
+		read := 0
 		replies, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) {
-			if (tombstones || !s.Destroyed) && matches(s.Labels, labels) {
+			if read++; s.ID > page && (tombstones || !s.Destroyed) && matches(s.Labels, labels) {
 				byOp[i] = append(byOp[i], s)
 			}
 		})
@@ -175,11 +223,13 @@ func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, pa
 			return nil, "", err
 		}
 		for i, reply := range replies {
-			found = append(found, byOp[i]...)
+			slices.SortFunc(byOp[i], func(a, b *Sandbox) int { return strings.Compare(a.ID, b.ID) })
 			if n := len(reply.Pairs); n < reply.Count {
-				end = suffix(reply.Pairs[n-1].Key, sandboxPrefix, 0)
+				end, perKey = readUpTo(reply.Pairs), max(1, read/n)
+				found = append(found, slices.DeleteFunc(byOp[i], func(s *Sandbox) bool { return s.ID > end })...)
 				break
 			}
+			found = append(found, byOp[i]...)
 		}
 		if page = end; page == "" {
 			break
@@ -191,12 +241,23 @@ func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, pa
 	return found, page, nil
 }
 
+// readUpTo returns a name up to which pairs, of which there are more than GroupSize, hold every sandbox.
+// The last few may have siblings in a group that was cut off.
+func readUpTo(pairs []kv.Pair) string {
+	names := suffixes(pairs[len(pairs)-GroupSize-1:], sandboxPrefix, 0)
+	last := GroupSize
+	for last > 0 && !isGroup(names[last]) && groupOf(names[last]) == groupOf(names[GroupSize]) {
+		last--
+	}
+	return names[last]
+}
+
 // nextRanges returns reads of about want sandboxes past the id after, from the
 // families in index or from all. end is an id that follows those reads' ranges,
 // or empty if nothing does.
-func (l *Ledger) nextRanges(ctx context.Context, index, after string, want int) (ops []kv.Op, end string, err error) {
+func (l *Ledger) nextRanges(ctx context.Context, index, after string, want, perKey int) (ops []kv.Op, end string, err error) {
 	if index == "" {
-		return []kv.Op{kv.Prefix(sandboxPrefix).After(sandboxPrefix + after).First(want)}, "", nil
+		return []kv.Op{kv.Prefix(sandboxPrefix).After(sandboxPrefix + after).First(want/perKey + GroupSize + 1)}, "", nil
 	}
 	// "~" sorts after every child's number.
 	families := kv.Prefix(index).First(kv.MaxOps - 1)
@@ -207,11 +268,11 @@ func (l *Ledger) nextRanges(ctx context.Context, index, after string, want int) 
 	if err != nil {
 		return nil, "", err
 	}
-	// Families shrink, so read as many as could fill the page twice.
-	room := 2 * uint64(want)
+	// Families shrink, so read a few more than could fill the page.
+	room := uint64(want + want/8 + 2*GroupSize)
 	for _, p := range reply.Pairs {
 		family := suffix(p.Key, index, 0)
-		ops, end = append(ops, kv.Prefix(sandboxPrefix+family).After(sandboxPrefix+after).First(want)), family+"~"
+		ops, end = append(ops, kv.Prefix(sandboxPrefix+family).After(sandboxPrefix+after).First(want+GroupSize)), family+"~"
 		size, _ := binary.Uvarint(p.Value)
 		if room -= min(room, size); room == 0 {
 			break
@@ -335,13 +396,17 @@ type Counts struct {
 
 // Count walks etcd's index in memory, and reads no record.
 func (l *Ledger) Count(ctx context.Context) (Counts, error) {
-	res, err := l.read(ctx, kv.Prefix(sandboxPrefix).Count(), kv.Prefix(tombstonePrefix).Count(),
-		kv.Prefix(snapshotPrefix).Count(), kv.Prefix(imagePrefix).Count(), kv.Prefix(uploadPrefix).Count())
+	boxes, err := l.read(ctx, append([]kv.Op{kv.Prefix(sandboxPrefix).Count(), kv.Prefix(tombstonePrefix).Count()}, sizeReads...)...)
 	if err != nil {
 		return Counts{}, err
 	}
-	r := res.Replies
-	return Counts{Sandboxes: r[0].Count - r[1].Count, Tombstones: r[1].Count, Snapshots: r[2].Count, Images: r[3].Count, Uploads: r[4].Count}, nil
+	others, err := l.read(ctx, kv.Prefix(snapshotPrefix).Count(), kv.Prefix(imagePrefix).Count(), kv.Prefix(uploadPrefix).Count())
+	if err != nil {
+		return Counts{}, err
+	}
+	b, r := boxes.Replies, others.Replies
+	grouped, _ := spared(b[2:])
+	return Counts{Sandboxes: b[0].Count + grouped - b[1].Count, Tombstones: b[1].Count, Snapshots: r[0].Count, Images: r[1].Count, Uploads: r[2].Count}, nil
 }
 
 // ImageToReplace returns the record that a new image of this name must be committed as.

@@ -91,6 +91,9 @@ type Sandbox struct {
 	was *Sandbox
 	// bytes is its size when it was read.
 	bytes int64
+	// group is nil if it has a record of its own. lifeRev is when a member's Expires was written, unless that was at Rev.
+	group   *groupRef
+	lifeRev int64
 }
 
 // Paused reports whether the sandbox is on no host.
@@ -147,13 +150,13 @@ func (s *Sandbox) life() time.Duration {
 
 func (s *Sandbox) indexKeys() (keys []string) {
 	if !s.Paused() {
-		keys = append(keys, ownerPrefix+string(s.Incarnation)+s.ID)
+		keys = append(keys, ownerPrefix+string(s.Incarnation)+s.indexedAs())
 	}
 	if s.Destroyed {
 		return append(keys, tombstonePrefix+s.ID)
 	}
 	if s.mortal() {
-		return append(keys, sandboxExpiryPrefix+timeKey(s.Expires)+s.ID)
+		return append(keys, sandboxExpiryPrefix+timeKey(s.Expires)+s.indexedAs())
 	}
 	return keys
 }

@@ -44,18 +44,17 @@ func (l *Ledger) ReadRoots(ctx context.Context, rev int64, visit func(Record)) (
 	lastPinned := false
 	for _, prefix := range []string{imagePrefix, snapshotPrefix, sandboxPrefix} {
 		err := l.scan(ctx, prefix, roots.Rev, func(p kv.Pair) error {
-			r, err := decodeRecord(p)
-			if err != nil {
-				return err
+			records, err := decodeRecords(p)
+			for _, r := range records {
+				if packs, pinned := r.packs(), pins(r); pinned != lastPinned || !slices.Equal(packs, last) {
+					roots.hold(packs, pinned)
+					last, lastPinned = packs, pinned
+				}
+				if visit != nil && !isHidden(r, hidden) {
+					visit(r)
+				}
 			}
-			if packs, pinned := r.packs(), pins(r); pinned != lastPinned || !slices.Equal(packs, last) {
-				roots.hold(packs, pinned)
-				last, lastPinned = packs, pinned
-			}
-			if visit != nil && !isHidden(r, hidden) {
-				visit(r)
-			}
-			return nil
+			return err
 		})
 		if err != nil {
 			return nil, err
@@ -109,6 +108,18 @@ func pins(r Record) bool {
 func isHidden(r Record, hidden map[string]bool) bool {
 	s, ok := r.(*Sandbox)
 	return ok && hidden[Family(s.ID)]
+}
+
+// decodeRecords is decodeRecord for a pair that may be a group.
+func decodeRecords(p kv.Pair) (records []Record, err error) {
+	if !strings.HasPrefix(p.Key, sandboxPrefix) {
+		return decodeAll([]kv.Pair{p}, decodeRecord)
+	}
+	all, err := decodeSandboxes(p)
+	for _, s := range all {
+		records = append(records, s)
+	}
+	return records, err
 }
 
 func decodeRecord(p kv.Pair) (Record, error) {

@@ -40,7 +40,7 @@ func shardReads(name string) []kv.Op {
 type shard struct {
 	stamp kv.Pair
 	packs []heldPack
-	// resting has the records that no host runs on.
+	// resting has the pairs with a record that no host runs on.
 	resting []kv.Pair
 	// unstamped is set if it has records and no stamp, as those of version 1 may.
 	unstamped bool
@@ -52,10 +52,17 @@ type heldPack struct {
 }
 
 func (s *shard) add(p kv.Pair) error {
-	r, err := decodeRecord(p)
-	if err != nil {
-		return err
+	records, err := decodeRecords(p)
+	for _, r := range records {
+		s.hold(r)
 	}
+	if slices.ContainsFunc(records, func(r Record) bool { return !pins(r) }) {
+		s.resting = append(s.resting, p)
+	}
+	return err
+}
+
+func (s *shard) hold(r Record) {
 	pinned := pins(r)
 	for _, id := range r.packs() {
 		at, found := slices.BinarySearchFunc(s.packs, id, func(h heldPack, id pack.ID) int { return h.id.Compare(id) })
@@ -64,10 +71,6 @@ func (s *shard) add(p kv.Pair) error {
 		}
 		s.packs[at].pinned = s.packs[at].pinned || pinned
 	}
-	if !pinned {
-		s.resting = append(s.resting, p)
-	}
-	return nil
 }
 
 // A RootReader reads the roots again and again, and each time only the shards
@@ -105,12 +108,14 @@ func (r *RootReader) Read(ctx context.Context, rev int64, resting func(Record)) 
 			roots.Packs[h.id] = roots.Packs[h.id] || h.pinned
 		}
 		for i := 0; i < len(s.resting) && resting != nil; i++ {
-			record, err := decodeRecord(s.resting[i])
+			records, err := decodeRecords(s.resting[i])
 			if err != nil {
 				return nil, err
 			}
-			if !isHidden(record, hidden) {
-				resting(record)
+			for _, record := range records {
+				if !pins(record) && !isHidden(record, hidden) {
+					resting(record)
+				}
 			}
 		}
 	}

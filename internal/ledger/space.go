@@ -60,6 +60,8 @@ type space struct {
 	// writing is what has been admitted and is under way, and written what has ended since the last two measurements began.
 	writing int64
 	written [2]int64
+	// spared is what groups would take more if their members left them, which a pause may have to make them do.
+	spared int64
 	// watched says that a goroutine is measuring.
 	watched bool
 }
@@ -69,12 +71,21 @@ func (l *Ledger) WatchSpace(ctx context.Context) {
 	l.space.mu.Lock()
 	l.space.watched = true
 	l.space.mu.Unlock()
-	l.measureSpace(ctx)
+	l.measureWithGroups(ctx)
 	go func() {
 		for sleep(ctx, spaceInterval) == nil && l.closed.Err() == nil {
-			l.measureSpace(ctx)
+			l.measureWithGroups(ctx)
 		}
 	}()
+}
+
+func (l *Ledger) measureWithGroups(ctx context.Context) {
+	if res, err := l.try(ctx, 0, kv.Txn{Then: sizeReads}, time.Second); err == nil { // or else the last figure stands
+		l.space.mu.Lock()
+		_, l.space.spared = spared(res.Replies)
+		l.space.mu.Unlock()
+	}
+	l.measureSpace(ctx)
 }
 
 // watchWhileInUse leaves a figure that refuses nothing, so a host that has been idle waits for no measurement.
@@ -141,7 +152,7 @@ func (l *Ledger) checkSpaceLocked(bytes int64, n need) error {
 func (s *space) pendingLocked() int64 { return s.writing + s.written[0] + s.written[1] }
 
 func (s *space) refusalLocked(bytes int64, n need) error {
-	switch wanted := s.seen.Used + s.pendingLocked() + bytes; {
+	switch wanted := s.seen.Used + s.spared + s.pendingLocked() + bytes; {
 	case n == always:
 	case s.seen.Spent:
 		return fmt.Errorf("%w: etcd has reached its quota (NOSPACE), and writes nothing until it is compacted, defragmented and its alarm disarmed", ErrFull)

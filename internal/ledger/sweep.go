@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -51,10 +53,12 @@ func suffixes(pairs []kv.Pair, prefix string, skip int) []string {
 	return names
 }
 
+// revisions returns when the life in each entry of an index of expiry began. One that has left a group says so itself.
 func revisions(pairs []kv.Pair) map[string]int64 {
 	revs := make(map[string]int64, len(pairs))
 	for _, p := range pairs {
-		revs[p.Key] = p.Rev
+		earlier, _ := binary.Varint(p.Value)
+		revs[p.Key] = cmp.Or(earlier, p.Rev)
 	}
 	return revs
 }

@@ -52,7 +52,7 @@ run_bugs() {
 	plant "a suspect that has renewed is fenced" ledger/members.go '/kv.Unchanged(beatPrefix/d'
 	plant "dead counts as fenced" ledger/commit.go 's/kv.Absent(memberPrefix/kv.Absent(beatPrefix/'
 	plant "a commit ignores that its upload is closed" ledger/commit.go '/kv.Exists(uploadKey/d'
-	plant "a commit ignores that a holder changed" ledger/commit.go 's/ch.require(kv.Unchanged(r.key.*/if !slices.Contains(c.Holders, r) { & }/'
+	plant "a commit ignores that a holder changed" ledger/commit.go 's/ch.requireUnchanged(r)/if !slices.Contains(c.Holders, r) { & }/'
 	plant "a fork ignores that its source changed" ledger/fork.go '/kv.Unchanged(f.source.key/d'
 	plant "a fork forgets its key" ledger/fork.go '/kv.Absent(familyPrefix/d'
 	plant "a pending fork's children show" ledger/roots.go '/hidden\[suffix/d'
@@ -60,6 +60,11 @@ run_bugs() {
 	plant "a retry is not told from its first try" ledger/lane.go 's/If: \[\]kv.Cmp{kv.Unchanged(ln.key, ln.rev)}, //'
 	plant "a lost reply counts as success" ledger/lane.go 's/r.rev, r.err = rev, r.verdict(replies)/r.rev = rev/'
 	plant "an abandoned batch is taken for this one" ledger/lane.go 's/if m.Batch != ln.batch {/if false {/'
+	plant "a member that splits off stays in its group" ledger/group_writes.go 's/; m.deletes || m.leaves {/; m.deletes {/'
+	plant "a member that splits off gets no record" ledger/group_writes.go '/c.write(&m.alone)/d'
+	plant "a group is written unguarded" ledger/group_writes.go 's/ch.require(kv.Unchanged(p.Key, p.Rev), errGroupChanged)/_ = p/'
+	plant "a member that has changed is overwritten" ledger/group_writes.go 's/ || g.members\[i\].Rev != m.was.Rev//'
+	plant "a member keeps its revision" ledger/group.go 's/next.group = 0, 0, was.group/next.group = was.Rev, 0, was.group/'
 	plant "compaction swaps before it has uploaded" janitor/compact.go 's/err := uploader.Flush(ctx); err != nil/err := ctx.Err(); err != nil/'
 }
 
