@@ -18,6 +18,21 @@ import (
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
+// aloneAndInGroups runs a test at the level without groups, and at that with them. A fork of thousands takes several transactions in both.
+func aloneAndInGroups(t *testing.T, test func(*testing.T, func(testing.TB) *fixture)) {
+	for name, at := range map[string]level.Level{"alone": level.One, "groups": level.Two} {
+		t.Run(name, func(t *testing.T) {
+			test(t, func(t testing.TB) *fixture {
+				f := setUp(t)
+				if f.level.Store(uint32(at)); at == level.Two {
+					f.BatchBytes /= GroupSize
+				}
+				return f
+			})
+		})
+	}
+}
+
 func (f *fixture) putEach(by *Incarnation, upload pack.UploadID, all []*Sandbox, edit func(*Sandbox)) []error {
 	commits := make([]Commit, len(all))
 	for i, s := range all {

@@ -230,7 +230,9 @@ func testMergedCommits(t *testing.T, f *fixture, most int64) {
 	}
 }
 
-func TestOnlyOneClaimWins(t *testing.T) {
+func TestOnlyOneClaimWins(t *testing.T) { aloneAndInGroups(t, testOnlyOneClaimWins) }
+
+func testOnlyOneClaimWins(t *testing.T, setUp func(testing.TB) *fixture) {
 	f := setUp(t)
 	var commits []Commit
 	for _, s := range f.fork(20, Sandbox{}) {
@@ -241,12 +243,15 @@ func TestOnlyOneClaimWins(t *testing.T) {
 		}
 	}
 	errs := f.CommitEach(f.ctx, commits)
-	if lost := slices.DeleteFunc(errs, func(err error) bool { return !errors.Is(err, ErrConflict) }); len(lost) != 40 || f.count(ownerPrefix) != 20 {
-		t.Fatalf("%d conflicts and %d owned, want 40 and 20", len(lost), f.count(ownerPrefix))
+	owned := len(must(f.OwnedBy(f.ctx, f.a.ID))) + len(must(f.OwnedBy(f.ctx, f.b.ID)))
+	if lost := slices.DeleteFunc(errs, func(err error) bool { return !errors.Is(err, ErrConflict) }); len(lost) != 40 || owned != 20 {
+		t.Fatalf("%d conflicts and %d owned, want 40 and 20", len(lost), owned)
 	}
 }
 
-func TestForkHappensOncePerKey(t *testing.T) {
+func TestForkHappensOncePerKey(t *testing.T) { aloneAndInGroups(t, testForkHappensOncePerKey) }
+
+func testForkHappensOncePerKey(t *testing.T, setUp func(testing.TB) *fixture) {
 	for _, n := range []int{16, 2000} {
 		f := setUp(t)
 		child := Sandbox{Incarnation: f.a.ID, Labels: map[string]string{"run": "1"}}
@@ -263,8 +268,8 @@ func TestForkHappensOncePerKey(t *testing.T) {
 				}
 			})
 		}
-		if calls.Wait(); firsts.Load() != 1 || f.count(sandboxPrefix) != n {
-			t.Fatalf("%d calls made %d children", firsts.Load(), f.count(sandboxPrefix))
+		if calls.Wait(); firsts.Load() != 1 || must(f.Count(f.ctx)).Sandboxes != n {
+			t.Fatalf("%d calls made %d children", firsts.Load(), must(f.Count(f.ctx)).Sandboxes)
 		}
 		_, _, err := f.Fork(f.ctx, "key", f.image, like(n+1, child))
 		wantErr(t, "the key for another fork", err, ErrInvalid)
@@ -286,6 +291,10 @@ func TestForkHappensOncePerKey(t *testing.T) {
 }
 
 func TestForkOntoADeadHostLeavesNothing(t *testing.T) {
+	aloneAndInGroups(t, testForkOntoADeadHostLeavesNothing)
+}
+
+func testForkOntoADeadHostLeavesNothing(t *testing.T, setUp func(testing.TB) *fixture) {
 	f := setUp(t)
 	wantErr(t, "retiring", f.Retire(f.ctx, f.b.ID), nil)
 	for _, n := range []int{16, 2500} {
@@ -304,6 +313,10 @@ func TestForkOntoADeadHostLeavesNothing(t *testing.T) {
 }
 
 func TestListingsAndScansMissNothing(t *testing.T) {
+	aloneAndInGroups(t, testListingsAndScansMissNothing)
+}
+
+func testListingsAndScansMissNothing(t *testing.T, setUp func(testing.TB) *fixture) {
 	f := setUp(t)
 	var all []*Sandbox
 	for i := range 200 {
