@@ -299,7 +299,7 @@ func (h *Host) failLocked(b *box, cause error) {
 		failure = &api.Failure{Kind: api.SandboxLost, Message: "it ended unexpectedly"}
 	}
 	err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-		next.Failed, next.Running = failure, nil
+		next.Lose(failure)
 		return ledger.Commit{}, nil
 	})
 	if err != nil && b.record != nil && !b.record.Destroyed {
@@ -327,23 +327,15 @@ func (h *Host) commitEach(commits []ledger.Commit) []error {
 // returns. If somebody else has touched the record, it calls edit again.
 func (h *Host) updateLocked(b *box, edit func(next *ledger.Sandbox) (ledger.Commit, error)) error {
 	for again := false; ; again = true {
-		if b.record == nil || b.record.Destroyed {
-			return api.Errorf(api.NotFound, "sandbox %q has been destroyed", b.id)
-		}
-		if b.record.Incarnation != h.self.ID {
-			return errMoved
-		}
-		next := *b.record
-		c, err := edit(&next)
+		c, next, err := h.editLocked(b, edit)
 		if err != nil {
 			return err
 		}
-		c.Put = append(c.Put, &next)
 		var conflict *ledger.ConflictError
 		if err = h.commit(c); err == nil {
-			b.record = &next
+			b.record = next
 		}
-		if !errors.As(err, &conflict) || conflict.Record != ledger.Record(&next) {
+		if !errors.As(err, &conflict) || conflict.Record != ledger.Record(next) {
 			return err
 		}
 		if again { // the first conflict was with any renewal since the last commit
@@ -355,6 +347,20 @@ func (h *Host) updateLocked(b *box, edit func(next *ledger.Sandbox) (ledger.Comm
 			return err
 		}
 	}
+}
+
+// editLocked returns the commit that edit makes of b's record, and that record as it would then be.
+func (h *Host) editLocked(b *box, edit func(next *ledger.Sandbox) (ledger.Commit, error)) (c ledger.Commit, next *ledger.Sandbox, err error) {
+	if b.record == nil || b.record.Destroyed {
+		return c, nil, api.Errorf(api.NotFound, "sandbox %q has been destroyed", b.id)
+	}
+	if b.record.Incarnation != h.self.ID {
+		return c, nil, errMoved
+	}
+	next = new(*b.record)
+	c, err = edit(next)
+	c.Put = append(c.Put, next)
+	return c, next, err
 }
 
 func (h *Host) rereadLocked(b *box) error {

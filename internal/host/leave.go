@@ -195,8 +195,7 @@ func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Fa
 	return h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		setSaved(next, "", saved.Root, capture.Needs)
 		next.Saved.FilesOnly = true
-		next.Failed = lost
-		next.Running = nil
+		next.Lose(lost)
 		return ledger.Commit{Upload: up.ID()}, nil
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/policy"
@@ -199,7 +198,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			if tried && b.live.Load() == nil && api.KindOf(err) != api.Moved {
 				// If this fails it stays ours, and the next call tries to start it.
 				_ = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-					next.Incarnation, next.ResumeKey = "", ""
+					next.Unclaim()
 					return ledger.Commit{}, nil
 				})
 			}
@@ -264,13 +263,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			go func() { _, _ = snapshot.OpenGuarded(ctx, h.chunks, r.Root, func() error { return errEnough }) }()
 		}
 		next := *r
-		next.Incarnation, next.Epoch, next.Running, next.Failed = h.self.ID, r.Epoch+1, r.Root.Packs, nil
-		if !r.Paused() {
-			next.Generation++ // the ledger refuses this unless it has Failed, or its last host is fenced
-		}
-		next.NoteResume(req.Key)
-		next.Displaced = r.Paused() && r.Displaced // it is paused like that again if it cannot start
-		next.RestartTTL()
+		next.Claim(h.self.ID, req.Key)
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
 	}
 	for i, err := range h.commitEach(commits) {
@@ -430,10 +423,7 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			if err := h.checkReadable(ctx, snap.Root, snap.Needs); err != nil {
 				return ledger.Commit{}, err
 			}
-			next.Root, next.Running, next.Needs, next.Line = snap.Root, snap.Root.Packs, snap.Needs, snap.ID
-			next.Saved = &api.Saved{Snapshot: snap.ID, Digest: snap.Root.Digest().String(), At: timestamppb.New(snap.Created)}
-			next.Generation, next.OpenFileBytes, next.FromBackup = next.Generation+1, 0, false
-			next.NoteRollback(req.Target.Key)
+			next.Rollback(snap, req.Target.Key)
 			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
 		})
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/save"
-	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -196,46 +195,6 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		}
 	}
 	return outcomes, nil
-}
-
-// commitStoredLocked commits those of saves whose packs are all in the store, and returns the others.
-func (h *Host) commitStoredLocked(saves []*stopped, up *save.Upload, how pause) (left []*stopped) {
-	var commits sync.WaitGroup
-	for _, s := range saves {
-		if s.err == nil && up.Stored(s.saved) {
-			commits.Go(func() { h.commitPauseLocked(s, up, how) })
-		} else {
-			left = append(left, s)
-		}
-	}
-	commits.Wait()
-	return left
-}
-
-func (h *Host) commitPauseLocked(s *stopped, up *save.Upload, how pause) {
-	s.err = h.updateLocked(s.box, func(next *ledger.Sandbox) (ledger.Commit, error) {
-		if err := how.checkDue(next); err != nil {
-			return ledger.Commit{}, err
-		}
-		if s.capture != nil { // else it never started, so its saved state is all that it has
-			setSaved(next, "", s.saved.Root, s.capture.Needs)
-			next.OpenFileBytes, next.Saved.Untried = s.capture.OpenFileBytes, s.capture.Trial.Untried()
-		}
-		next.Incarnation = ""
-		next.Displaced = how.displaces
-		next.OnHold = how.hold
-		next.NotePause(how.key)
-		return ledger.Commit{Upload: up.ID()}, nil
-	})
-	switch {
-	case s.capture == nil:
-	case s.err != nil:
-		h.runOnLocked(s)
-	default:
-		s.capture.Release()
-		h.endLocked(s.box)
-		h.governor.Paused()
-	}
 }
 
 // runOnLocked undoes the stop of a sandbox whose pause has failed.

@@ -72,8 +72,7 @@ func (h *Host) startOrHandBackLocked(ctx, fit context.Context, b *box) error {
 // handBackLocked pauses a sandbox that has not started, in the state that it came with, and says that it has moved.
 func (h *Host) handBackLocked(b *box) error {
 	if err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-		// One that was being resumed is paused as it was before.
-		next.Incarnation, next.ResumeKey, next.Displaced = "", "", next.Displaced || next.Epoch == 1
+		next.HandBack()
 		return ledger.Commit{}, nil
 	}); err != nil {
 		return err

@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// These are the moves that a host makes on a copy of a record, which it then commits.
+
+// Claim takes a paused or lost sandbox for host, by the resume with that key.
+func (s *Sandbox) Claim(host IncarnationID, key string) {
+	if !s.Paused() {
+		s.Generation++ // Commit refuses this unless it has Failed, or its last host is fenced
+	}
+	s.Displaced = s.Paused() && s.Displaced // it is paused like that again if it cannot start
+	s.Incarnation, s.Epoch, s.Running, s.Failed = host, s.Epoch+1, s.Root.Packs, nil
+	s.NoteResume(key)
+	s.RestartTTL()
+}
+
+// Unclaim pauses a sandbox that has not started since its claim, which can then be repeated.
+func (s *Sandbox) Unclaim() { s.Incarnation, s.ResumeKey = "", "" }
+
+// HandBack is Unclaim, also for a new child, which no client will think to resume.
+func (s *Sandbox) HandBack() {
+	s.Unclaim()
+	s.Displaced = s.Displaced || s.Epoch == 1
+}
+
+// Pause takes the sandbox off its host, in its saved state.
+func (s *Sandbox) Pause(key string, displaced, onHold bool) {
+	s.Incarnation, s.Displaced, s.OnHold = "", displaced, onHold
+	s.NotePause(key)
+}
+
+// Lose records that its host has ended it.
+func (s *Sandbox) Lose(why *api.Failure) { s.Failed, s.Running = why, nil }
+
+// Rollback returns it to a snapshot, which must be among the commit's holders.
+func (s *Sandbox) Rollback(to *Snapshot, key string) {
+	s.Root, s.Running, s.Needs, s.Line = to.Root, to.Root.Packs, to.Needs, to.ID
+	s.Saved = &api.Saved{Snapshot: to.ID, Digest: to.Root.Digest().String(), At: timestamppb.New(to.Created)}
+	s.Generation, s.OpenFileBytes, s.FromBackup = s.Generation+1, 0, false
+	s.NoteRollback(key)
+}
