@@ -140,11 +140,17 @@ type batch struct {
 }
 
 // allLabelled acts on the labels' sandboxes. With latecomers it ends only once a listing has found no new one.
+// From the first of those until then, forks with the labels wait.
 func (b *batch) allLabelled(ctx context.Context, list lister, reach reach) error {
-	seen := map[string]bool{}
-	for range maxRounds {
-		before := len(seen)
-		if err := b.labelled(ctx, list, seen); err != nil || reach == listedOnce || len(seen) == before || ctx.Err() != nil {
+	seen, found := map[string]bool{}, func() {}
+	for round := range maxRounds {
+		before, began := len(seen), time.Now()
+		if err := b.labelled(ctx, list, seen, found); err != nil || reach == listedOnce || len(seen) == before || ctx.Err() != nil {
+			return err
+		}
+		if round == 0 {
+			found = sync.OnceFunc(func() { b.ledger.DelayForks(ctx, b.req.Labels) })
+		} else if err := sleep(ctx, ledger.DelayPoll-time.Since(began)); err != nil {
 			return err
 		}
 	}
@@ -153,7 +159,7 @@ func (b *batch) allLabelled(ctx context.Context, list lister, reach reach) error
 
 // labelled acts on the labels' sandboxes that it has not seen in waves, while it lists the rest.
 // The first is small, to start at once. They then double, since hosts work best on many at a time.
-func (b *batch) labelled(ctx context.Context, list lister, seen map[string]bool) error {
+func (b *batch) labelled(ctx context.Context, list lister, seen map[string]bool, foundOne func()) error {
 	var waves sync.WaitGroup
 	defer waves.Wait()
 	var wave []*ledger.Sandbox
@@ -167,6 +173,7 @@ func (b *batch) labelled(ctx context.Context, list lister, seen map[string]bool)
 		found = slices.DeleteFunc(found, func(s *ledger.Sandbox) bool { return seen[s.ID] })
 		for _, s := range found {
 			seen[s.ID] = true
+			foundOne()
 		}
 		b.total.Add(int64(len(found)))
 		if wave, page = append(wave, found...), next; len(wave) >= size || next == "" {

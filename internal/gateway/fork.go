@@ -111,6 +111,9 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 		return nil, 0, err
 	}
 	timing.EtcdUs += lap(&began)
+	if err := g.awaitBatches(ctx, labels); err != nil {
+		return nil, 0, err
+	}
 
 	children := make([]*ledger.Sandbox, req.Count)
 	var groups []*group
@@ -136,6 +139,19 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 		return nil, 0, err
 	}
 	return g.regroup(ctx, req, children)
+}
+
+// awaitBatches keeps a fork from making more work for a pause or a destroy by label that has had latecomers.
+func (g *Gateway) awaitBatches(ctx context.Context, labels map[string]string) error {
+	for until := time.Now().Add(api.WaitBefore(ctx, holdPatience)); g.delays.Cover(labels); {
+		if time.Now().After(until) {
+			return api.Errorf(api.Unavailable, "the fork waits for a pause or a destroy of all sandboxes with its labels")
+		}
+		if err := sleep(ctx, ledger.DelayPoll/5); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lap returns the microseconds since *since, and moves that to now.

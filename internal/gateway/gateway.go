@@ -73,6 +73,8 @@ type Gateway struct {
 	// sentAhead has the digests that failover targets are being told to fetch.
 	sentAhead sync.Map
 
+	delays *ledger.Delays
+
 	mu    sync.Mutex
 	peers map[ledger.IncarnationID]*peer
 }
@@ -91,6 +93,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		dialer:  config.Dialer,
 		keys:    map[[sha256.Size]byte]bool{},
 		placer:  newPlacer(),
+		delays:  config.Ledger.WatchDelays(ctx),
 		routes:  otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
 		peers:   map[ledger.IncarnationID]*peer{},
 

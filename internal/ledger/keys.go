@@ -47,6 +47,7 @@ const (
 	reservationPrefix = "fy/v/" // + incarnation
 	gatewayPrefix     = "fy/g/" // + address: when it last announced itself
 	missingPrefix     = "fy/h/" // + name: a host that has died and not come back
+	delayPrefix       = "fy/q/" // + a random name: labels whose forks should wait
 	lanePrefix        = "fy/w/" // + a random name
 
 	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
