@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -27,7 +26,7 @@ func (g *Gateway) failoverTarget(s *ledger.Sandbox) (target ledger.Status, ok bo
 	}
 	hosts, _ := g.candidates(wish{needs: s.Needs}) // without any there is no failover target
 	var best string
-	for _, host := range g.preferLarge(slices.DeleteFunc(hosts, g.placer.isCrowded), s.Spec.GetLimits()) {
+	for _, host := range g.preferLarge(without(hosts, g.placer.isCrowded), s.Spec.GetLimits()) {
 		if score := ledger.DeriveID(cmp.Or(s.Parent, s.ID), string(host.ID)); score > best {
 			target, best = host, score
 		}

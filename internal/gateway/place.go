@@ -65,7 +65,7 @@ func (g *Gateway) place(ctx context.Context, w wish) (*contest, error) {
 		hosts, err = g.candidates(w) // a host may have just started
 	}
 	elsewhere := len(hosts) > 1 && !isStranded(hosts[0]) || w.host != "" && w.orElsewhere && g.othersHaveTheStore(w.needs, w.host)
-	if hosts = slices.DeleteFunc(hosts, func(s ledger.Status) bool { return w.refused[s.ID] }); len(hosts) == 0 {
+	if hosts = without(hosts, func(s ledger.Status) bool { return w.refused[s.ID] }); len(hosts) == 0 {
 		return nil, err
 	}
 	c := g.placer.choose(g.preferLarge(hosts, w.limits), w)
@@ -84,7 +84,7 @@ func (g *Gateway) preferMemory(hosts []ledger.Status, limit uint64) []ledger.Sta
 	if !slices.ContainsFunc(hosts, func(s ledger.Status) bool { return !tooSmall(s) && !g.placer.isCrowded(s) }) {
 		return hosts
 	}
-	return slices.DeleteFunc(hosts, tooSmall)
+	return without(hosts, tooSmall)
 }
 
 // preferCores leaves out the hosts that have fewer cores than a sandbox has asked for, unless that would be all of them.
@@ -94,7 +94,7 @@ func preferCores(hosts []ledger.Status, cpus uint32) []ledger.Status {
 	if cpus <= api.DefaultCPUs || !slices.ContainsFunc(hosts, enough) {
 		return hosts
 	}
-	return slices.DeleteFunc(hosts, func(s ledger.Status) bool { return !enough(s) })
+	return without(hosts, func(s ledger.Status) bool { return !enough(s) })
 }
 
 func isStranded(s ledger.Status) bool { return s.Load.GetStranded() }
@@ -106,7 +106,37 @@ func (g *Gateway) othersHaveTheStore(needs, host string) bool {
 }
 
 // candidates lists the hosts that could take w. Those that cannot reach the store are listed only if none can.
-func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
+// Callers share the list, and must not change it.
+func (g *Gateway) candidates(w wish) ([]ledger.Status, error) {
+	if w.host != "" || len(w.avoid) > 0 || w.orFilesOnly {
+		return g.findCandidates(w)
+	}
+	asOf := g.members.Refreshed()
+	if known, ok := g.placer.candidates.GetIfPresent(w.needs); ok && known.asOf.Equal(asOf) {
+		return known.hosts, nil
+	}
+	hosts, err := g.findCandidates(w)
+	if err == nil {
+		g.placer.candidates.Set(w.needs, candidates{hosts, asOf})
+	}
+	return hosts, err
+}
+
+// candidates are hosts that meet some needs, by the view of the members that was refreshed at asOf or a later one.
+type candidates struct {
+	hosts []ledger.Status
+	asOf  time.Time
+}
+
+// without is slices.DeleteFunc for a list that is shared.
+func without(hosts []ledger.Status, unwanted func(ledger.Status) bool) []ledger.Status {
+	if !slices.ContainsFunc(hosts, unwanted) {
+		return hosts
+	}
+	return slices.DeleteFunc(slices.Clone(hosts), unwanted)
+}
+
+func (g *Gateway) findCandidates(w wish) (hosts []ledger.Status, err error) {
 	named, able := 0, 0
 	var mismatch error
 	verdicts := map[string]error{} // by class, of which there are few
@@ -135,7 +165,7 @@ func (g *Gateway) candidates(w wish) (hosts []ledger.Status, err error) {
 		}
 	}
 	if slices.ContainsFunc(hosts, func(s ledger.Status) bool { return !isStranded(s) }) {
-		hosts = slices.DeleteFunc(hosts, isStranded)
+		hosts = without(hosts, isStranded)
 	}
 	switch {
 	case len(hosts) > 0:

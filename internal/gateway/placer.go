@@ -41,6 +41,8 @@ const (
 type placer struct {
 	// homes has the host to which this gateway last sent each snapshot's children.
 	homes *otter.Cache[string, ledger.IncarnationID]
+	// candidates are by needs.
+	candidates *otter.Cache[string, candidates]
 
 	mu sync.Mutex
 	// recent has what this gateway placed too lately to show in a host's load.
@@ -57,8 +59,9 @@ type placed struct {
 
 func newPlacer() *placer {
 	return &placer{
-		homes:  otter.Must(&otter.Options[string, ledger.IncarnationID]{MaximumSize: 200_000}),
-		recent: map[ledger.IncarnationID]*placed{},
+		homes:      otter.Must(&otter.Options[string, ledger.IncarnationID]{MaximumSize: 200_000}),
+		candidates: otter.Must(&otter.Options[string, candidates]{MaximumSize: 64}),
+		recent:     map[ledger.IncarnationID]*placed{},
 	}
 }
 
@@ -90,8 +93,10 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 	defer p.mu.Unlock()
 
 	var sample []finalist
-	for _, i := range rand.Perm(len(hosts))[:min(choices, len(hosts))] {
-		sample = append(sample, p.weighLocked(hosts[i], w))
+	for len(sample) < min(choices, len(hosts)) {
+		if host := hosts[rand.N(len(hosts))]; !slices.ContainsFunc(sample, func(f finalist) bool { return f.ID == host.ID }) {
+			sample = append(sample, p.weighLocked(host, w))
+		}
 	}
 	best := slices.MinFunc(sample, byCost).Status
 	for _, id := range slices.Compact([]ledger.IncarnationID{w.home, last}) {
