@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/host/save"
@@ -9,39 +10,55 @@ import (
 )
 
 // commitStoredLocked commits those of saves whose packs are all in the store, and returns the others.
-// They go to the ledger together, so that siblings stay in their group, and take one write.
 func (h *Host) commitStoredLocked(saves []*stopped, up *save.Upload, how pause) (left []*stopped) {
-	var stored, sent []*stopped
-	var commits []ledger.Commit
+	var stored []*stopped
 	for _, s := range saves {
-		if s.err != nil || !up.Stored(s.saved) {
+		if s.err == nil && up.Stored(s.saved) {
+			stored = append(stored, s)
+		} else {
 			left = append(left, s)
-			continue
-		}
-		var c ledger.Commit
-		if c, _, s.err = h.editLocked(s.box, s.asPaused(up, how)); s.err == nil {
-			commits, sent = append(commits, c), append(sent, s)
-		}
-		stored = append(stored, s)
-	}
-	for i, err := range h.commitEach(commits) {
-		if sent[i].err = err; err == nil {
-			sent[i].box.record = commits[i].Put[0].(*ledger.Sandbox)
 		}
 	}
+	// A second try is usual, as a gateway may have renewed them. Those that are renewed all the time then go alone, and insist.
+	renewed := h.commitTogetherLocked(h.commitTogetherLocked(stored, up, how), up, how)
 	var all sync.WaitGroup
 	for _, s := range stored {
 		all.Go(func() {
-			if errors.Is(s.err, ledger.ErrConflict) { // as after a renewal
-				if s.err = h.rereadLocked(s.box); s.err == nil {
-					s.err = h.updateLocked(s.box, s.asPaused(up, how))
-				}
+			if slices.Contains(renewed, s) {
+				s.err = h.updateLocked(s.box, s.asPaused(up, how))
 			}
 			h.finishPauseLocked(s)
 		})
 	}
 	all.Wait()
 	return left
+}
+
+// commitTogetherLocked keeps siblings in their group, which so takes one write. It returns those whose records had changed, read anew.
+func (h *Host) commitTogetherLocked(saves []*stopped, up *save.Upload, how pause) (changed []*stopped) {
+	var sent []*stopped
+	var commits []ledger.Commit
+	for _, s := range saves {
+		var c ledger.Commit
+		if c, _, s.err = h.editLocked(s.box, s.asPaused(up, how)); s.err == nil {
+			commits, sent = append(commits, c), append(sent, s)
+		}
+	}
+	var ids []string
+	for i, err := range h.commitEach(commits) {
+		if sent[i].err = err; err == nil {
+			sent[i].box.record = commits[i].Put[0].(*ledger.Sandbox)
+		} else if errors.Is(err, ledger.ErrConflict) {
+			changed, ids = append(changed, sent[i]), append(ids, sent[i].box.id)
+		}
+	}
+	records, err := h.ledger.GetSandboxes(h.life, ids)
+	for i, s := range changed {
+		if s.err = err; err == nil {
+			s.box.record = records[i]
+		}
+	}
+	return slices.DeleteFunc(changed, func(s *stopped) bool { return s.err != nil })
 }
 
 // asPaused returns the edit of s's record that pauses it.
