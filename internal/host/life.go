@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/ledger"
