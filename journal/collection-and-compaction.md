@@ -83,3 +83,10 @@ Packs have random names, so the new ones cannot be listed alone; names in order 
 But an old listing is as safe as a new one. So from 8,000 packs on, the background cycle lists a sixteenth of the store and remembers the rest.
 A pack that it knows goes at the next cycle after its last holder; one that it has never seen may wait sixteen. `forkyard gc` lists everything, sixteen slices at once.
 `status` lists a store of over 4 GiB only with `--measure`. Failover never read a sandbox's record: it fences the incarnation that they name.
+
+## Deleting in bulk
+Heavy tasks at 2,000 a minute would leave about 900 packs a second (computed). The collector sent one request for each, and then rested ten times as long.
+It now calls `blob.DeleteAll`, and does not rest after a cycle that has deleted 1,000 or more.
+
+Rounds of a fixed 1,000 would have been simplest, but a restore of etcd is noticed only between rounds, and `TestARestoreEndsACollection` allows a slow store 33 deletions
+after one. So a round begins at 32, doubles up to 1,000 while it ends within the interval of that check, and halves otherwise. The rate on a real store has not been measured.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // storeCalls is how many deletions or whole-pack reads run at once.
@@ -192,31 +193,31 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go j.stopWithoutEtcd(ctx, stop)
-	deletions, deleting := errgroup.WithContext(ctx)
-	deletions.SetLimit(storeCalls)
-	for id, info := range packs {
-		if roots.Reach(id) || deleting.Err() != nil {
-			continue
-		}
+	garbage := slices.DeleteFunc(slices.SortedFunc(maps.Keys(packs), pack.ID.Compare), roots.Reach)
+	// What has been sent cannot be called back after a restore. So a round grows only while the store is quick.
+	for round := storeCalls; len(garbage) > 0 && err == nil; {
 		if time.Since(checked) > recheckInterval {
-			if err := j.checkEra(ctx, first); err != nil {
-				stop(err)
+			if err = j.checkEra(ctx, first); err != nil {
 				break
 			}
 			checked = time.Now()
 		}
-		deleted[id] = info
-		delete(packs, id)
-		deletions.Go(func() error {
-			if err := j.store.Delete(deleting, info.Name); err != nil {
-				return err
-			}
-			atomic.AddUint64(&res.DeletedPacks, 1)
-			atomic.AddUint64(&res.DeletedBytes, uint64(info.Size))
-			return nil
-		})
+		some, began := garbage[:min(round, len(garbage))], time.Now()
+		var names []string
+		var bytes uint64
+		for _, id := range some {
+			deleted[id], names, bytes = packs[id], append(names, packs[id].Name), bytes+uint64(packs[id].Size)
+			delete(packs, id)
+		}
+		if err = blob.DeleteAll(ctx, j.store, names); err == nil {
+			res.DeletedPacks, res.DeletedBytes = res.DeletedPacks+uint64(len(some)), res.DeletedBytes+bytes
+		}
+		if garbage = garbage[len(some):]; time.Since(began) < recheckInterval {
+			round = min(2*round, blob.DeleteBatch)
+		} else {
+			round = max(round/2, storeCalls)
+		}
 	}
-	err = deletions.Wait()
 	return deleted, cmp.Or(context.Cause(ctx), err)
 }
 
@@ -282,8 +283,7 @@ func (j *Janitor) collectInBackground() func(context.Context) error {
 	// A ghost shows when its slice is next listed.
 	var lately [len(sliceDigits)]listing
 	turn := 0
-	return func(ctx context.Context) error {
-		res := new(api.CollectResponse)
+	return untilCaughtUp(func(ctx context.Context, res *api.CollectResponse) error {
 		defer func() {
 			if res.DeletedPacks > 0 {
 				slog.Info("janitor: collected", "packs", res.DeletedPacks, "bytes", res.DeletedBytes)
@@ -314,5 +314,17 @@ func (j *Janitor) collectInBackground() func(context.Context) error {
 			return nil
 		}
 		return j.ledger.Measure(ctx, func() (uint64, error) { return packs.bytes(), nil })
+	})
+}
+
+// untilCaughtUp repeats a cycle with no rest for as long as each finds much garbage.
+func untilCaughtUp(cycle func(context.Context, *api.CollectResponse) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		for {
+			res := new(api.CollectResponse)
+			if err := cycle(ctx, res); err != nil || res.DeletedPacks < blob.DeleteBatch {
+				return err
+			}
+		}
 	}
 }
