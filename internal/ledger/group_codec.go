@@ -47,7 +47,7 @@ func (g *group) encode() (value []byte, light bool, err error) {
 			extra = slices.DeleteFunc(slices.Clone(s.Root.Packs), func(id pack.ID) bool { return hasPack(common, id) })
 		}
 		fields := s.fields()
-		own := &recordpb.Group_Own{
+		own := &recordpb.Sibling{
 			Root: encodeRoot(snapshot.Root{Manifest: s.Root.Manifest, Packs: extra}), Saved: fields.Saved, Expires: fields.Expires, Rev: s.Rev, LifeRev: s.lifeRev,
 		}
 		fields.Saved, fields.Expires = nil, 0
@@ -121,7 +121,7 @@ func decodeGroup(p kv.Pair) (*group, error) {
 }
 
 func decodeMember(p kv.Pair, data []byte, kinds []recordpb.Sandbox, common []pack.ID) (*Sandbox, error) {
-	var own recordpb.Group_Own
+	var own recordpb.Sibling
 	if proto.Unmarshal(data, &own) != nil || int(own.Kind) >= len(kinds) {
 		return nil, damaged(p, "bad member")
 	}

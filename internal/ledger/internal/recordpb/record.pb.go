@@ -380,7 +380,7 @@ type Group struct {
 	Packs []byte `protobuf:"bytes,1,opt,name=packs,proto3" json:"packs,omitempty"`
 	// Each is a Sandbox without root, saved and expires.
 	Kinds [][]byte `protobuf:"bytes,2,rep,name=kinds,proto3" json:"kinds,omitempty"`
-	// For each member its number in the family, rising, and an Own, which is empty if it equals the one before.
+	// For each member its number in the family, rising, and a Sibling, which is empty if it equals the one before.
 	Numbers []uint32 `protobuf:"varint,3,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	Owns    [][]byte `protobuf:"bytes,4,rep,name=owns,proto3" json:"owns,omitempty"`
 	// Alone, a member would take up to about 1 KiB << weight.
@@ -454,6 +454,94 @@ func (x *Group) GetWeight() uint32 {
 	return 0
 }
 
+// Sibling is what a member of a Group has of its own.
+type Sibling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Without the group's packs.
+	Root    *Root      `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Saved   *api.Saved `protobuf:"bytes,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	Expires int64      `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	// When the member was last written; zero if that was with this version of the group.
+	Rev int64 `protobuf:"varint,5,opt,name=rev,proto3" json:"rev,omitempty"`
+	// When expires was; zero if that was at rev.
+	LifeRev       int64 `protobuf:"varint,6,opt,name=life_rev,json=lifeRev,proto3" json:"life_rev,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sibling) Reset() {
+	*x = Sibling{}
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sibling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sibling) ProtoMessage() {}
+
+func (x *Sibling) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sibling.ProtoReflect.Descriptor instead.
+func (*Sibling) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Sibling) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Sibling) GetRoot() *Root {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Sibling) GetSaved() *api.Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *Sibling) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *Sibling) GetRev() int64 {
+	if x != nil {
+		return x.Rev
+	}
+	return 0
+}
+
+func (x *Sibling) GetLifeRev() int64 {
+	if x != nil {
+		return x.LifeRev
+	}
+	return 0
+}
+
 // Snapshot is a snapshot or an image.
 type Snapshot struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +564,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[3]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +576,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[3]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +589,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Snapshot) GetRoot() *Root {
@@ -606,7 +694,7 @@ type Family struct {
 
 func (x *Family) Reset() {
 	*x = Family{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +706,7 @@ func (x *Family) String() string {
 func (*Family) ProtoMessage() {}
 
 func (x *Family) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +719,7 @@ func (x *Family) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Family.ProtoReflect.Descriptor instead.
 func (*Family) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Family) GetSource() string {
@@ -687,7 +775,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +787,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +800,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pending) GetRoot() *Root {
@@ -747,7 +835,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +847,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +860,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetName() string {
@@ -850,7 +938,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +950,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +963,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lane) GetBatch() uint64 {
@@ -909,7 +997,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1009,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1022,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mark) GetCount() uint64 {
@@ -963,7 +1051,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1063,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1076,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reservation) GetUnsaved() uint64 {
@@ -1023,7 +1111,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1123,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1136,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Usage) GetStored() uint64 {
@@ -1063,93 +1151,6 @@ func (x *Usage) GetCounted() map[string]uint64 {
 		return x.Counted
 	}
 	return nil
-}
-
-type Group_Own struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	// Without the group's packs.
-	Root    *Root      `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	Saved   *api.Saved `protobuf:"bytes,3,opt,name=saved,proto3" json:"saved,omitempty"`
-	Expires int64      `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
-	// When the member was last written; zero if that was with this version of the group.
-	Rev int64 `protobuf:"varint,5,opt,name=rev,proto3" json:"rev,omitempty"`
-	// When expires was; zero if that was at rev.
-	LifeRev       int64 `protobuf:"varint,6,opt,name=life_rev,json=lifeRev,proto3" json:"life_rev,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Group_Own) Reset() {
-	*x = Group_Own{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Group_Own) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Group_Own) ProtoMessage() {}
-
-func (x *Group_Own) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Group_Own.ProtoReflect.Descriptor instead.
-func (*Group_Own) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{2, 0}
-}
-
-func (x *Group_Own) GetKind() uint32 {
-	if x != nil {
-		return x.Kind
-	}
-	return 0
-}
-
-func (x *Group_Own) GetRoot() *Root {
-	if x != nil {
-		return x.Root
-	}
-	return nil
-}
-
-func (x *Group_Own) GetSaved() *api.Saved {
-	if x != nil {
-		return x.Saved
-	}
-	return nil
-}
-
-func (x *Group_Own) GetExpires() int64 {
-	if x != nil {
-		return x.Expires
-	}
-	return 0
-}
-
-func (x *Group_Own) GetRev() int64 {
-	if x != nil {
-		return x.Rev
-	}
-	return 0
-}
-
-func (x *Group_Own) GetLifeRev() int64 {
-	if x != nil {
-		return x.LifeRev
-	}
-	return 0
 }
 
 var File_internal_ledger_internal_recordpb_record_proto protoreflect.FileDescriptor
@@ -1201,14 +1202,14 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\basked_at\x182 \x01(\x03R\aaskedAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\bQ\x10R\"\xb4\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\bQ\x10R\"y\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\fR\x05packs\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\fR\x05kinds\x12\x18\n" +
 	"\anumbers\x18\x03 \x03(\rR\anumbers\x12\x12\n" +
 	"\x04owns\x18\x04 \x03(\fR\x04owns\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\rR\x06weight\x1a\xb8\x01\n" +
-	"\x03Own\x12\x12\n" +
+	"\x06weight\x18\x05 \x01(\rR\x06weight\"\xbc\x01\n" +
+	"\aSibling\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12,\n" +
 	"\x04root\x18\x02 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12(\n" +
 	"\x05saved\x18\x03 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12\x18\n" +
@@ -1287,16 +1288,16 @@ var file_internal_ledger_internal_recordpb_record_proto_goTypes = []any{
 	(*Root)(nil),        // 0: forkyard.ledger.v1.Root
 	(*Sandbox)(nil),     // 1: forkyard.ledger.v1.Sandbox
 	(*Group)(nil),       // 2: forkyard.ledger.v1.Group
-	(*Snapshot)(nil),    // 3: forkyard.ledger.v1.Snapshot
-	(*Family)(nil),      // 4: forkyard.ledger.v1.Family
-	(*Pending)(nil),     // 5: forkyard.ledger.v1.Pending
-	(*Member)(nil),      // 6: forkyard.ledger.v1.Member
-	(*Lane)(nil),        // 7: forkyard.ledger.v1.Lane
-	(*Mark)(nil),        // 8: forkyard.ledger.v1.Mark
-	(*Reservation)(nil), // 9: forkyard.ledger.v1.Reservation
-	(*Usage)(nil),       // 10: forkyard.ledger.v1.Usage
-	nil,                 // 11: forkyard.ledger.v1.Sandbox.LabelsEntry
-	(*Group_Own)(nil),   // 12: forkyard.ledger.v1.Group.Own
+	(*Sibling)(nil),     // 3: forkyard.ledger.v1.Sibling
+	(*Snapshot)(nil),    // 4: forkyard.ledger.v1.Snapshot
+	(*Family)(nil),      // 5: forkyard.ledger.v1.Family
+	(*Pending)(nil),     // 6: forkyard.ledger.v1.Pending
+	(*Member)(nil),      // 7: forkyard.ledger.v1.Member
+	(*Lane)(nil),        // 8: forkyard.ledger.v1.Lane
+	(*Mark)(nil),        // 9: forkyard.ledger.v1.Mark
+	(*Reservation)(nil), // 10: forkyard.ledger.v1.Reservation
+	(*Usage)(nil),       // 11: forkyard.ledger.v1.Usage
+	nil,                 // 12: forkyard.ledger.v1.Sandbox.LabelsEntry
 	nil,                 // 13: forkyard.ledger.v1.Snapshot.LabelsEntry
 	nil,                 // 14: forkyard.ledger.v1.Usage.CountedEntry
 	(*api.Spec)(nil),    // 15: forkyard.v1.Spec
@@ -1306,16 +1307,16 @@ var file_internal_ledger_internal_recordpb_record_proto_goTypes = []any{
 var file_internal_ledger_internal_recordpb_record_proto_depIdxs = []int32{
 	0,  // 0: forkyard.ledger.v1.Sandbox.root:type_name -> forkyard.ledger.v1.Root
 	15, // 1: forkyard.ledger.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	11, // 2: forkyard.ledger.v1.Sandbox.labels:type_name -> forkyard.ledger.v1.Sandbox.LabelsEntry
+	12, // 2: forkyard.ledger.v1.Sandbox.labels:type_name -> forkyard.ledger.v1.Sandbox.LabelsEntry
 	16, // 3: forkyard.ledger.v1.Sandbox.failed:type_name -> forkyard.v1.Failure
 	17, // 4: forkyard.ledger.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	0,  // 5: forkyard.ledger.v1.Snapshot.root:type_name -> forkyard.ledger.v1.Root
-	15, // 6: forkyard.ledger.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	13, // 7: forkyard.ledger.v1.Snapshot.labels:type_name -> forkyard.ledger.v1.Snapshot.LabelsEntry
-	0,  // 8: forkyard.ledger.v1.Pending.root:type_name -> forkyard.ledger.v1.Root
-	14, // 9: forkyard.ledger.v1.Usage.counted:type_name -> forkyard.ledger.v1.Usage.CountedEntry
-	0,  // 10: forkyard.ledger.v1.Group.Own.root:type_name -> forkyard.ledger.v1.Root
-	17, // 11: forkyard.ledger.v1.Group.Own.saved:type_name -> forkyard.v1.Saved
+	0,  // 5: forkyard.ledger.v1.Sibling.root:type_name -> forkyard.ledger.v1.Root
+	17, // 6: forkyard.ledger.v1.Sibling.saved:type_name -> forkyard.v1.Saved
+	0,  // 7: forkyard.ledger.v1.Snapshot.root:type_name -> forkyard.ledger.v1.Root
+	15, // 8: forkyard.ledger.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	13, // 9: forkyard.ledger.v1.Snapshot.labels:type_name -> forkyard.ledger.v1.Snapshot.LabelsEntry
+	0,  // 10: forkyard.ledger.v1.Pending.root:type_name -> forkyard.ledger.v1.Root
+	14, // 11: forkyard.ledger.v1.Usage.counted:type_name -> forkyard.ledger.v1.Usage.CountedEntry
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
