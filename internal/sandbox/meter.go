@@ -107,7 +107,6 @@ func (s *Sandbox) measure(status *health.Status, all waiters) {
 		return
 	}
 	s.stalls.Charge(since, verdict)
-	s.delayTimers()
 	if verdict.Late > 0 {
 		s.commands.NoteLate(waiting)
 	}

@@ -59,9 +59,8 @@ type Sandbox struct {
 	leftImage time.Time
 	fromImage bool // see Options
 
-	grown     ownGrowth
-	reading   reading
-	ownTimers ownTimers
+	grown   ownGrowth
+	reading reading
 	// reviewing is held throughout reviewStandstill.
 	reviewing sync.Mutex
 

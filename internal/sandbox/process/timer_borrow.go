@@ -2,15 +2,13 @@ package process
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// Only a process can read or set its timers, so we stop one of its threads and make the calls there.
+// Only a process can read its timers, so we stop one of its threads and make the calls there.
 
 // timerSize is that of a timer's interval and time left, as the kernel takes them.
 const timerSize = 32
@@ -19,8 +17,6 @@ const timerSize = 32
 type borrowed struct {
 	*thread
 	pid int
-	// alone says that no other thread can set a timer meanwhile.
-	alone bool
 	// ip is that of a syscall instruction, and spare is timerSize bytes beyond its stack.
 	ip, spare uint64
 }
@@ -74,56 +70,32 @@ func (s *Sandbox) borrow(ctx context.Context, pid int, f func(*borrowed)) {
 		resumeTransfers([]*thread{t})
 		ip, err := t.SyscallSite()
 		if err == nil && t.StopSignal == 0 {
-			f(&borrowed{t, pid, t.status.Uint("Threads", 10) == 1, ip, (t.Regs.Rsp - redZone - timerSize) &^ 15})
+			f(&borrowed{t, pid, ip, (t.Regs.Rsp - redZone - timerSize) &^ 15})
 		}
 		return err
 	})
 }
 
-// exchange makes a call with in at b.spare, and returns what it has left there. That memory is then as before.
-func (b *borrowed) exchange(in []byte, nr int, args ...uint64) (out []byte, ok bool) {
-	out = make([]byte, timerSize)
-	if tracee.ReadMemory(b.TID, b.spare, out) != nil || tracee.WriteMemory(b.TID, b.spare, in) != nil {
-		return nil, false
-	}
-	before := slices.Clone(out)
-	defer func() { _ = tracee.WriteMemory(b.TID, b.spare, before) }() // unless it has been killed
-	_, err := b.Syscall(b.ip, nr, args...)
-	return out, err == nil && tracee.ReadMemory(b.TID, b.spare, out) == nil
-}
-
-type armedTimer struct {
-	*state.Timer
-	left    time.Duration
-	repeats bool
-}
-
-func decodeTimer(timer *state.Timer, times []byte) armedTimer {
-	_, unit := timerCalls(timer)
-	at := func(i int) time.Duration {
-		return time.Duration(decodeTime(le.Uint64(times[i:]), le.Uint64(times[i+8:]), unit))
-	}
-	return armedTimer{timer, at(timerSize / 2), at(0) > 0}
-}
-
-// armedTimers returns those that count real time.
-func (b *borrowed) armedTimers() (armed []armedTimer, ok bool) {
+// firstTimer returns how long it is until the first of those that count real time. It leaves the process's memory as it was.
+func (b *borrowed) firstTimer() (first time.Duration, ok bool) {
+	var before, times [timerSize]byte
 	timers, err := listTimers(&frozenProcess{pid: b.pid, threads: []*thread{b.thread}})
-	if err != nil {
-		return nil, false
+	if err != nil || tracee.ReadMemory(b.TID, b.spare, before[:]) != nil {
+		return 0, false
 	}
+	defer func() { _ = tracee.WriteMemory(b.TID, b.spare, before[:]) }() // unless it has been killed
+	first = Never
 	for _, timer := range timers {
 		if isCPUClock(timer.Clock) {
 			continue
 		}
-		get, _ := timerCalls(timer)
-		times, ok := b.exchange(make([]byte, timerSize), get, uint64(timer.Id), b.spare)
-		if !ok {
-			return nil, false
+		get, unit := timerCalls(timer)
+		if _, err := b.Syscall(b.ip, get, uint64(timer.Id), b.spare); err != nil || tracee.ReadMemory(b.TID, b.spare, times[:]) != nil {
+			return 0, false
 		}
-		if timer := decodeTimer(timer, times); timer.left > 0 {
-			armed = append(armed, timer)
+		if left := decodeTime(le.Uint64(times[16:]), le.Uint64(times[24:]), unit); left > 0 {
+			first = min(first, time.Duration(left))
 		}
 	}
-	return armed, true
+	return first, true
 }

@@ -95,11 +95,8 @@ func (a timerAnswer) ask(ctx context.Context, s *Sandbox, pid int) timerAnswer {
 		a.firstAsked = time.Now()
 	}
 	s.borrow(ctx, pid, func(b *borrowed) {
-		if timers, ok := b.armedTimers(); ok {
-			a.at, a.left = time.Now(), Never
-			for _, timer := range timers {
-				a.left = min(a.left, timer.left)
-			}
+		if left, ok := b.firstTimer(); ok {
+			a.at, a.left = time.Now(), left
 		}
 	})
 	return a

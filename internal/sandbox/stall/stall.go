@@ -18,7 +18,6 @@ package stall
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -337,18 +336,6 @@ func (m *Meter) SetBack(late time.Duration, reason string) {
 	for a := range m.accounts {
 		a.lag.add(now, late, reason)
 	}
-}
-
-// Waits returns how long the sandbox has waited for cores and for data in all.
-func (m *Meter) Waits() time.Duration {
-	m.tracker.lock()
-	defer m.tracker.mu.Unlock()
-	return m.own.lost.By[CPU] + m.own.lost.Loading
-}
-
-// LongestDelay returns by how much such waits may put off a program's timer that was set for that long.
-func LongestDelay(span time.Duration) time.Duration {
-	return max(min(span, math.MaxInt64/MostTimerStretch)*MostTimerStretch, LeastPatience)
 }
 
 // Lag returns how late the sandbox is.

@@ -20,9 +20,6 @@ const (
 	// Beyond that, the store stops it until the command has had MostFetches times what its sandbox has inherited.
 	// Each second of waiting counts as at least LeastFetchRate bytes.
 	MostFetches, LeastFetchRate = 2, 4 << 20
-	// TimerInterval is how much time a sandbox loses between two looks at its programs' timers.
-	// Those are put off by at most MostTimerStretch times what they were set for, or LeastPatience if that is more.
-	TimerInterval, MostTimerStretch = 200 * time.Millisecond, 10
 	// LongestCatchUp bounds how long a call waits for jobs that have stood still since their host put them aside.
 	LongestCatchUp = time.Minute
 

@@ -40,15 +40,10 @@ def test_cold_reads_of_a_healthy_store_use_up_no_deadline(cluster):
     assert result.stalled_by["store"] > 1
 
 
+@pytest.mark.bug("CHK-21", "on a cold host: .exit 124")
 def test_cold_reads_of_a_healthy_store_use_up_no_timer_of_the_program(cluster):
     box = far_from_its_files(cluster, warm="timeout 100 cat /dev/null")
     expect("on a cold host", verdict(box.exec, "timeout 3 cat /*.data >/dev/null"), "", "excused")
-
-
-@pytest.mark.bug("CHK-21", "on a cold host: late")
-def test_cold_reads_of_a_healthy_store_pass_no_deadline_on_the_clock(cluster):
-    box = far_from_its_files(cluster)
-    expect("on a cold host", verdict(box.exec, "cat /*.data >/dev/null; ((SECONDS < 3)) || echo late"), "", "excused")
 
 
 @pytest.mark.bug("CHK-22", "beside a reader: slept")
