@@ -25,8 +25,8 @@ const (
 	dialTimeout  = 3 * time.Second
 	redialAfter  = time.Second
 	// A dead machine sends no reset, so a connection that stays silent through a ping is dropped.
-	pingAfter   = 2 * time.Second
-	pingTimeout = 5 * time.Second
+	pingAfter   = 2 * tick
+	pingTimeout = 7*time.Second - pingAfter
 )
 
 var errClosed = errors.New("the client is closed")
@@ -36,26 +36,19 @@ var errClosed = errors.New("the client is closed")
 // request, and it keeps sending to a gateway that accepts and then says nothing.
 type pool struct {
 	key      string
+	tls      *tls.Config
 	gateways []*gateway
 	turn     atomic.Uint64
 }
 
 func newPool(urls, key string, config *tls.Config) (*pool, error) {
-	transport := &http.Transport{
-		TLSClientConfig:    config,
-		DisableCompression: true,
-		Protocols:          new(http.Protocols),
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: pingAfter + pingTimeout},
-	}
-	transport.Protocols.SetHTTP2(true)
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	p := &pool{key: key}
+	p := &pool{key: key, tls: config}
 	for raw := range strings.SplitSeq(urls, ",") {
 		u, err := url.Parse(strings.TrimRight(strings.TrimSpace(raw), "/"))
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("gateway %q is not a URL like http://host:port", raw)
 		}
-		p.gateways = append(p.gateways, &gateway{url: u, transport: transport})
+		p.gateways = append(p.gateways, &gateway{pool: p, url: u})
 	}
 	return p, nil
 }
@@ -76,7 +69,7 @@ func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
 	req.URL.Scheme, req.URL.Host, req.URL.Path, req.Host = g.url.Scheme, g.url.Host, g.url.Path+req.URL.Path, ""
 	req.Header.Set(api.KeyHeader, p.key)
-	res, err := conn.RoundTrip(req)
+	res, err := conn.roundTrip(req)
 	if err == nil {
 		g.heed(res)
 	}
@@ -115,13 +108,21 @@ func (p *pool) close() {
 	}
 }
 
+// conn is one connection to a gateway.
+type conn struct {
+	*http.ClientConn
+	*pulse
+}
+
+func (c *conn) usable() bool { return c.Err() == nil && c.left.Err() == nil }
+
 // gateway holds the connections to one gateway, and makes one at a time.
 type gateway struct {
-	url       *url.URL
-	transport *http.Transport
+	pool *pool
+	url  *url.URL
 
 	mu       sync.Mutex
-	conns    []*http.ClientConn
+	conns    []*conn
 	current  int           // the connection that last had room
 	dialing  chan struct{} // closed when the dial under way ends
 	dialedAt time.Time
@@ -139,21 +140,19 @@ func (g *gateway) heed(res *http.Response) {
 	}
 }
 
-// up reports whether g wants calls and has a working connection. If it has none, it tries for one in the background.
+// up reports whether g wants calls and has just been heard from. If it has no connection, it tries for one in the background.
 func (g *gateway) up() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for len(g.conns) > 0 && g.conns[0].Err() != nil {
-		g.conns = g.conns[1:]
-	}
-	if len(g.conns) == 0 && !g.closed && time.Since(g.dialedAt) > redialAfter {
+	connected := slices.ContainsFunc(g.conns, (*conn).usable)
+	if !connected && !g.closed && time.Since(g.dialedAt) > redialAfter {
 		g.dialLocked()
 	}
-	return len(g.conns) > 0 && !time.Now().Before(g.resting)
+	return g.heardLocked() && !time.Now().Before(g.resting)
 }
 
 // reserve returns a connection with room set aside for one request.
-func (g *gateway) reserve(ctx context.Context) (*http.ClientConn, error) {
+func (g *gateway) reserve(ctx context.Context) (*conn, error) {
 	for waited := false; ; waited = true {
 		g.mu.Lock()
 		conn, err := g.reserveLocked(), g.dialErr
@@ -178,10 +177,10 @@ func (g *gateway) reserve(ctx context.Context) (*http.ClientConn, error) {
 	}
 }
 
-func (g *gateway) reserveLocked() *http.ClientConn {
+func (g *gateway) reserveLocked() *conn {
 	for range g.conns {
 		g.current %= len(g.conns)
-		if conn := g.conns[g.current]; conn.InFlight() < callsPerConn && conn.Reserve() == nil {
+		if conn := g.conns[g.current]; conn.left.Err() == nil && conn.InFlight() < callsPerConn && conn.Reserve() == nil {
 			return conn
 		}
 		g.current++
@@ -195,14 +194,15 @@ func (g *gateway) dialLocked() <-chan struct{} {
 	}
 	g.dialing = make(chan struct{})
 	go func() {
-		conn, err := g.dial()
+		made, err := g.dial()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.conns = slices.DeleteFunc(g.conns, func(c *http.ClientConn) bool { return c.Err() != nil })
+		g.conns = slices.DeleteFunc(g.conns, func(c *conn) bool { return c.Err() != nil })
 		if err == nil && g.closed {
-			_ = conn.Close()
+			_ = made.Close()
 		} else if err == nil {
-			g.current, g.conns = len(g.conns), append(g.conns, conn)
+			g.current, g.conns = len(g.conns), append(g.conns, made)
+			go g.pool.watch(g, made)
 		}
 		close(g.dialing)
 		g.dialing, g.dialedAt, g.dialErr = nil, time.Now(), err
@@ -211,24 +211,34 @@ func (g *gateway) dialLocked() <-chan struct{} {
 }
 
 // dial connects, and waits for any answer: the kernel accepts even for a stopped process.
-func (g *gateway) dial() (*http.ClientConn, error) {
+func (g *gateway) dial() (*conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
 	port := g.url.Port()
 	if port == "" {
 		port = map[string]string{"http": "80", "https": "443"}[g.url.Scheme]
 	}
-	conn, err := g.transport.NewClientConn(ctx, g.url.Scheme, net.JoinHostPort(g.url.Hostname(), port))
+	pulse := newPulse()
+	transport := &http.Transport{
+		TLSClientConfig:    g.pool.tls.Clone(),
+		DialContext:        pulse.dial,
+		DisableCompression: true,
+		Protocols:          new(http.Protocols),
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: pingAfter + pingTimeout},
+	}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	c, err := transport.NewClientConn(ctx, g.url.Scheme, net.JoinHostPort(g.url.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}
 	probe := &http.Request{Method: http.MethodHead, URL: new(*g.url), Header: http.Header{}}
 	probe.URL.Path += "/readyz"
-	res, err := conn.RoundTrip(probe.WithContext(ctx))
+	res, err := c.RoundTrip(probe.WithContext(ctx))
 	if err != nil {
-		_ = conn.Close()
+		_ = c.Close()
 		// Not wrapped: the deadline that passed is the dial's, not the caller's.
 		return nil, errors.New("no answer: " + err.Error())
 	}
-	return conn, res.Body.Close()
+	return &conn{c, pulse}, res.Body.Close()
 }
