@@ -9,6 +9,7 @@ import os
 
 import aiohttp
 
+from ._gateway import Gateway
 from ._transport import Settings, Transport, opened
 
 
@@ -26,15 +27,19 @@ class SharedTransport(Transport):
     async def close(self) -> None:
         """Does nothing, as other handles may be using it."""
 
+    def _gateway(self, url: str) -> Gateway:
+        return self._of_this_loop()._gateway(url)
+
     def _open(self, pool: str = "") -> aiohttp.ClientSession:
+        return self._of_this_loop()._open(pool)
+
+    def _of_this_loop(self) -> Transport:
         loop = asyncio.get_running_loop()
         if loop not in self._by_loop:
             transport = Transport(*self._credentials())
+            transport._shunned_until = self._shunned_until
             self._by_loop[loop] = transport, loop.create_task(self._close_at_end(transport))
-        return self._by_loop[loop][0]._open(pool)
-
-    def _new_session(self, limit: int) -> aiohttp.ClientSession:
-        return Transport(*self._credentials())._new_session(limit)
+        return self._by_loop[loop][0]
 
     def _credentials(self) -> tuple[Settings, str]:
         """Those of a client of the same gateways, if this process has one, and else the environment's."""

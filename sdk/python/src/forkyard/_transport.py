@@ -7,6 +7,7 @@ import contextlib
 import ipaddress
 import itertools
 import json
+import math
 import os
 import random
 import socket
@@ -25,12 +26,12 @@ from typing import Any
 import aiohttp
 
 from . import _wire
+from ._gateway import BROKEN, Gateway
 from ._wire import Message
 from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
 _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
-_BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, asyncio.IncompleteReadError, OSError)
 _SHUN_SECONDS = 10
 #: How long `close` waits for calls that were given up to be undone.
 _CLOSE_PATIENCE = 3
@@ -49,6 +50,8 @@ _POOLS = {
     "Yard/Pause": "stop",
     "Yard/Destroy": "stop",
 }
+#: No request of these waits for another's connection.
+_UNLIMITED = ("probe", "slow")
 #: For a call whose length depends on the size of the cluster or of an image.
 VERY_SLOW = 24 * 3600.0
 
@@ -181,6 +184,7 @@ class Transport:
         self._headers = {"X-API-Key": api_key, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
         self._ssl = self._trust()
         self._sessions: dict[str, aiohttp.ClientSession] = {}
+        self._gateways: dict[str, Gateway] = {}
         self._websockets: weakref.WeakSet[aiohttp.ClientWebSocketResponse] = weakref.WeakSet()
         self._pid = os.getpid()
         self._undoing: set[asyncio.Task[None]] = set()
@@ -200,6 +204,8 @@ class Transport:
         self._disown_after_fork()
         for job in self.jobs:
             job.cancel()
+        while self._gateways:
+            self._gateways.popitem()[1].close()
         for websocket in self._websockets:  # closing waits for what they have yet to send
             _wait_for_reader(websocket.get_extra_info("socket"), _USER_TIMEOUT_MS)
         while self._sessions:
@@ -275,14 +281,14 @@ class Transport:
     async def _try_websocket(self, path: str) -> aiohttp.ClientWebSocketResponse:
         url = self._pick()
         try:
-            websocket = await self._open().ws_connect(url + path, max_msg_size=0)
+            websocket = await self._gateway(url).wait_for(self._open().ws_connect(url + path, max_msg_size=0))
             _wait_for_reader(websocket.get_extra_info("socket"), 0)
             self._websockets.add(websocket)
             return websocket
-        except _BROKEN as error:
+        except BROKEN as error:
             if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 401:
                 raise Unauthenticated("the API key is missing or wrong; set FORKYARD_API_KEY") from error
-            self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
+            self._shun(url)
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
 
     @contextlib.asynccontextmanager
@@ -293,26 +299,24 @@ class Transport:
         probe = f"{url}/reach/{sandbox}" if sandbox else f"{url}/healthz"
         timing = asyncio.create_task(self._time_answers(probe, self.delays)) if self.delays else None
         try:
-            async with (
-                self._session_for(method, url, slow) as session,
-                session.post(
-                    f"{url}/forkyard.v1.{method}",
-                    data=body,
-                    headers={"Content-Type": kind},
-                    timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=self.silence + slow),
-                ) as response,
-            ):
+            # Silence says nothing about a very slow call, and it would lose much by starting afresh.
+            gateway, stays = self._gateway(url), slow >= VERY_SLOW
+            pool = "slow" if stays else _POOLS.get(method, "")
+            response = await gateway.post(pool, method, kind, body, self.silence + slow, stays)
+            try:
                 # A gateway that has lost etcd says for how long to ask the others.
                 if (seconds := response.headers.get("Retry-After", "")).isdecimal():
-                    self._shunned_until[url] = time.monotonic() + min(int(seconds), _SHUN_SECONDS)
+                    self._shun(url, int(seconds))
                 _warn_of(response.headers.getall(f"Trailer-{_WARNING}", ()))
                 if response.status != 200:
                     raise await _refusal(response)
                 yield response
+            finally:
+                gateway.release(response)
         except aiohttp.ClientConnectorCertificateError as error:
             raise Unauthenticated(f"{error}; FORKYARD_CA names the file of a private authority") from error
-        except _BROKEN as error:
-            self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
+        except BROKEN as error:
+            self._shun(url)
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
         finally:
             if timing:
@@ -323,34 +327,14 @@ class Transport:
             await asyncio.sleep(delays.PROMPT)
             asked = time.monotonic()
             try:
-                with contextlib.suppress(*_BROKEN):  # the call itself finds that out
+                with contextlib.suppress(*BROKEN):  # the call itself finds that out
                     async with self._open("health").get(probe) as response:
                         await response.read()
             finally:
                 delays.waited_since(asked)
 
-    @contextlib.asynccontextmanager
-    async def _session_for(self, method: str, url: str, slow: float) -> AsyncIterator[aiohttp.ClientSession]:
-        """Silence says nothing about a very slow call. Its connection is closed if the gateway is silent to others."""
-        if slow < VERY_SLOW:
-            yield self._open(_POOLS.get(method, ""))
-            return
-
-        async def watch() -> None:
-            with contextlib.suppress(asyncio.TimeoutError):
-                while True:
-                    await asyncio.sleep(self.silence / 4)
-                    with contextlib.suppress(aiohttp.ClientConnectionError):  # it may be finishing its last calls
-                        async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(total=self.silence)):
-                            pass
-            await session.close()
-
-        async with self._new_session(2) as session:
-            watching = asyncio.create_task(watch())
-            try:
-                yield session
-            finally:
-                watching.cancel()
+    def _shun(self, url: str, seconds: float = math.inf) -> None:
+        self._shunned_until[url] = time.monotonic() + min(seconds, _SHUN_SECONDS)
 
     def _pick(self) -> str:
         now = time.monotonic()
@@ -361,9 +345,15 @@ class Transport:
     def _disown_after_fork(self) -> None:
         """A forked process shares its parent's sockets and their epoll set, so it must neither use nor close them."""
         if self._pid != os.getpid():
-            _inherited.append((self._sessions, self._undoing, self.jobs))
-            self._sessions, self._undoing, self.jobs, self._pid = {}, set(), set(), os.getpid()
+            _inherited.append((self._sessions, self._gateways, self._undoing, self.jobs))
+            self._sessions, self._gateways, self._undoing, self.jobs, self._pid = {}, {}, set(), set(), os.getpid()
             self._websockets = weakref.WeakSet()
+
+    def _gateway(self, url: str) -> Gateway:
+        self._disown_after_fork()
+        if url not in self._gateways:
+            self._gateways[url] = Gateway(self, url)
+        return self._gateways[url]
 
     def _open(self, pool: str = "") -> aiohttp.ClientSession:
         self._disown_after_fork()
@@ -371,7 +361,7 @@ class Transport:
             most, few = self.settings.max_connections, max(4, self.settings.max_connections // 8)
             wanted = most + few * len(set(_POOLS.values()))
             limit = (few if pool else most) * _allow_connections(wanted) // wanted
-            self._sessions[pool] = self._new_session(max(1, limit))
+            self._sessions[pool] = self._new_session(0 if pool in _UNLIMITED else max(1, limit))
         return self._sessions[pool]
 
     def _new_session(self, limit: int) -> aiohttp.ClientSession:
