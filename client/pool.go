@@ -85,12 +85,14 @@ func (p *pool) allMisconfigured() bool {
 	})
 }
 
-// pick takes turns among the gateways that are up and want calls, or among all if none does.
+// pick takes turns among the gateways that are up and want calls. Failing those it takes any that answers, and then any at all.
 func (p *pool) pick() *gateway {
 	first, n := p.turn.Add(1), uint64(len(p.gateways))
-	for i := range n {
-		if g := p.gateways[(first+i)%n]; g.up() {
-			return g
+	for _, willDo := range []func(*gateway) bool{(*gateway).up, (*gateway).heard} {
+		for i := range n {
+			if g := p.gateways[(first+i)%n]; willDo(g) {
+				return g
+			}
 		}
 	}
 	return p.gateways[first%n]

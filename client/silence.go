@@ -115,7 +115,7 @@ func (p *pool) watch(g *gateway, c *conn) {
 			if c.InFlight() == 0 {
 				_ = c.Close()
 			}
-		case silence >= leaveAfter && slices.ContainsFunc(p.gateways, (*gateway).up):
+		case silence >= leaveAfter && slices.ContainsFunc(p.gateways, (*gateway).heard):
 			c.leave()
 		case silence >= doubtAfter:
 			for _, other := range p.gateways {
@@ -124,6 +124,13 @@ func (p *pool) watch(g *gateway, c *conn) {
 			g.doubt()
 		}
 	}
+}
+
+// heard reports whether g has just answered on a connection that takes calls.
+func (g *gateway) heard() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.heardLocked()
 }
 
 func (g *gateway) heardLocked() bool {

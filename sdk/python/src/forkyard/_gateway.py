@@ -41,10 +41,9 @@ class Gateway:
         for task in self._tasks:
             task.cancel()
 
-    async def post(
-        self, pool: str, method: str, kind: str, body: Any, silence: float, stays: bool
-    ) -> aiohttp.ClientResponse:
-        """Returns a response, for `release`. A call that `stays` waits for a gateway that hangs, as long as any may."""
+    async def post(self, pool: str, method: str, kind: str, body: Any, silence: float) -> aiohttp.ClientResponse:
+        """Returns a response, for `release`."""
+        stays = not isinstance(body, bytes)
         request = self._transport._open(pool).post(
             f"{self._url}/forkyard.v1.{method}",
             data=body,
@@ -117,14 +116,16 @@ class Gateway:
 
     async def _ask_another(self, url: str) -> None:
         with contextlib.suppress(*BROKEN):
-            if await self._get(f"{url}/readyz", _PROBE_TICKS * _TICK) == 200 and self._silent_ticks >= _DOUBT_AFTER:
+            answer = await self._get(f"{url}/readyz", _PROBE_TICKS * _TICK)
+            # One that has lost etcd says when to come back. Other errors are a proxy's.
+            if (answer.ok or "Retry-After" in answer.headers) and self._silent_ticks >= _DOUBT_AFTER:
                 self._another_answers = True
                 self._transport._shun(url, 0)
 
-    async def _get(self, url: str, seconds: float) -> int:
+    async def _get(self, url: str, seconds: float) -> aiohttp.ClientResponse:
         async with self._transport._open("probe").get(url, timeout=aiohttp.ClientTimeout(total=seconds)) as response:
             await response.read()
-            return response.status
+            return response
 
 
 def _discard(request: asyncio.Future[Any]) -> None:

@@ -299,10 +299,8 @@ class Transport:
         probe = f"{url}/reach/{sandbox}" if sandbox else f"{url}/healthz"
         timing = asyncio.create_task(self._time_answers(probe, self.delays)) if self.delays else None
         try:
-            # Silence says nothing about a very slow call, and it would lose much by starting afresh.
-            gateway, stays = self._gateway(url), slow >= VERY_SLOW
-            pool = "slow" if stays else _POOLS.get(method, "")
-            response = await gateway.post(pool, method, kind, body, self.silence + slow, stays)
+            gateway, pool = self._gateway(url), "slow" if slow >= VERY_SLOW else _POOLS.get(method, "")
+            response = await gateway.post(pool, method, kind, body, self.silence + slow)
             try:
                 # A gateway that has lost etcd says for how long to ask the others.
                 if (seconds := response.headers.get("Retry-After", "")).isdecimal():
