@@ -22,7 +22,7 @@ const (
 	tick = 250 * time.Millisecond
 	// doubtAfter is a ping's wait and as long again. Other connections are then made, to have somewhere to go.
 	doubtAfter = 5
-	leaveAfter = 9
+	leaveAfter = 8
 )
 
 var errHangs = errors.New("the gateway has been silent for 2 s, while another answers")

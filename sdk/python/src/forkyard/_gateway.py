@@ -18,7 +18,7 @@ BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, asyncio.IncompleteReadError
 
 # Silence is counted in ticks, so that time for which the caller blocks the event loop does not count.
 _TICK = 0.25
-_ASK_AFTER, _DOUBT_AFTER, _LEAVE_AFTER = 3, 5, 9
+_ASK_AFTER, _DOUBT_AFTER, _LEAVE_AFTER = 3, 5, 8
 _PROBE_TICKS = 8
 
 
