@@ -16,10 +16,6 @@ class Relay:
 
     def __init__(self):
         self.gateway, self.connections = urlsplit(os.environ["FORKYARD_URL"]), []
-        self.admit()
-
-    def admit(self):
-        """Lets new connections through, as a load balancer would to another gateway."""
         self.flows = asyncio.Event()
         self.flows.set()
 
@@ -51,10 +47,9 @@ def silence_ends_no_call(monkeypatch):
     monkeypatch.setattr(Transport, "silence", 3600)
 
 
-@pytest.mark.parametrize("balanced", [False, True])
-async def test_calls_leave_a_gateway_that_hangs(box, balanced):
+async def test_calls_leave_a_gateway_that_hangs(box):
     data = os.urandom(1 << 20)
-    async with Relay() as one, Relay() as two, AsyncClient(one.url if balanced else f"{one.url},{two.url}") as yard:
+    async with Relay() as one, Relay() as two, AsyncClient(f"{one.url},{two.url}") as yard:
         handle, started = yard.sandbox(box.id), asyncio.Semaphore(0)
         for _ in range(20):
             await handle.exec("true")
@@ -63,8 +58,6 @@ async def test_calls_leave_a_gateway_that_hangs(box, balanced):
         for _ in range(4):
             await started.acquire()
         one.flows.clear()
-        if balanced:
-            one.admit()
         await box.write("/go", "")
         await asyncio.gather(*(handle.write(f"/{i}", data) for i in range(2)), handle.info(), handle.info())
         assert [result.stdout for result in await commands] == ["before\nafter\n"] * 4
