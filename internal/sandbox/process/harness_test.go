@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,7 +53,11 @@ type world struct {
 }
 
 func newPager(t testing.TB, chunks snapshot.Reader) *pager.Pager {
-	p, err := pager.New(pager.Config{Dir: t.TempDir(), Chunks: chunks})
+	// Tests meet both raw and compressed pages.
+	var runs atomic.Uint64
+	_, isTest := t.(*testing.T)
+	compresses := func() bool { return isTest && runs.Add(1)%2 == 1 }
+	p, err := pager.New(pager.Config{Dir: t.TempDir(), Chunks: chunks, Compresses: compresses})
 	check(t, err)
 	t.Cleanup(func() { check(t, p.Close()) })
 	return p

@@ -40,12 +40,10 @@ var reading, writing = make(chan struct{}, 4), make(chan struct{}, 3)
 
 // Writing waits for a turn to make one large write, which lasts until done is called.
 func Writing(ctx context.Context) (done func(), err error) {
-	select {
-	case writing <- struct{}{}:
-		return func() { <-writing }, nil
-	case <-ctx.Done():
+	if !queue.take(writing, ctx.Done()) {
 		return nil, ctx.Err()
 	}
+	return func() { <-writing }, nil
 }
 
 // Reading waits for a turn to read n bytes, which lasts until done is called. A small read need not wait.
@@ -53,7 +51,7 @@ func Reading(n int) (done func()) {
 	if n <= smallRead {
 		return func() {}
 	}
-	reading <- struct{}{}
+	queue.take(reading, nil)
 	return func() { <-reading }
 }
 
@@ -98,13 +96,9 @@ func flush(fd int, from, n int64, stop <-chan struct{}) {
 	case n > 1 && int64(pages.Dirty)*int64(os.Getpagesize()) > writeStep:
 		flush(fd, from, n/2, stop)
 		flush(fd, from+n/2, n-n/2, stop)
-	default:
-		select {
-		case writing <- struct{}{}:
-			_ = unix.SyncFileRange(fd, from*writeStep, n*writeStep, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-			<-writing
-		case <-stop:
-		}
+	case queue.take(writing, stop):
+		_ = unix.SyncFileRange(fd, from*writeStep, n*writeStep, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		<-writing
 	}
 }
 

@@ -69,7 +69,7 @@ func inSteps(p []byte, off int64, read func([]byte, int64) (int, error)) (n int,
 			step = step[:readStep]
 		}
 		var got int
-		reading <- struct{}{}
+		queue.take(reading, nil)
 		got, err = read(step, off+int64(n))
 		<-reading
 		n += got
