@@ -32,7 +32,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/bits"
 	"os"
 	"runtime"
 	"sync"
@@ -141,21 +140,3 @@ func (p *Pager) NewGroup(fail func(error)) *Group {
 	g.life, g.end = context.WithCancel(context.Background())
 	return g
 }
-
-// buffers has a pool for each power of two from faultSize to windowSize. All are large enough for the runtime to
-// align them to pages, as direct I/O needs.
-var buffers [6]sync.Pool
-
-// borrow returns room for at most a window's pages.
-func borrow(pages int) (data []byte, giveBack func()) {
-	size := pages * pageSize
-	class := bits.Len(uint(max(size-1, 0) / faultSize))
-	buf, ok := buffers[class].Get().(*[]byte)
-	if !ok {
-		buf = new(make([]byte, faultSize<<class))
-	}
-	return (*buf)[:size], func() { buffers[class].Put(buf) }
-}
-
-// pageOf returns the i'th page of a buffer.
-func pageOf(data []byte, i int) []byte { return data[i*pageSize:][:pageSize] }
