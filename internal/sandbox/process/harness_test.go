@@ -54,9 +54,11 @@ type world struct {
 
 func newPager(t testing.TB, chunks snapshot.Reader) *pager.Pager {
 	// Tests meet both raw and compressed pages.
-	var runs atomic.Uint64
-	_, isTest := t.(*testing.T)
-	compresses := func() bool { return isTest && runs.Add(1)%2 == 1 }
+	var compresses func() bool
+	if _, isTest := t.(*testing.T); isTest {
+		var runs atomic.Uint64
+		compresses = func() bool { return runs.Add(1)%2 == 1 }
+	}
 	p, err := pager.New(pager.Config{Dir: t.TempDir(), Chunks: chunks, Compresses: compresses})
 	check(t, err)
 	t.Cleanup(func() { check(t, p.Close()) })
