@@ -1,0 +1,25 @@
+# Compressing offloads while the disk is busy
+
+**The problem.** A full host is bound by its disk, and the pager moves about half of the bytes. A prototype that always compressed was a loss on a fast disk, and never freed room.
+
+**When.** Large reads and writes already take turns. The disk is busy once some have been waiting for three tenths of the last two seconds or so, and for 15 s after, since compressing shortens the queue (`pagecache/busy.go`).
+Those numbers are not tuned. A host that is short of cores also has turns held for longer, and may compress when it should not.
+
+**How.** Each page keeps its slot, so tables and the allocator are as they were. Up to 16 pages of one window are a bundle, and a run's bundles lie end to end from its start, so it is still one write.
+A slot stays used while a live bundle's bytes lie in it. A run that would shrink by less than an eighth is written raw. Checksums are of the plain pages.
+
+| Rejected on paper | Why |
+|---|---|
+| Slots of 512 bytes | Their records would take 1% of all that is offloaded, in RAM. |
+| Each page alone | It finds no repeats between pages, and direct I/O rounds it up to a page again. |
+| A save's own records | A chunk is 16 pages in the order of a capture, which a later call changes. A pause therefore decodes and encodes again. |
+
+`BenchmarkReturn`, with pages changed to 2,600 random bytes and zeros, and compression forced on. Three runs each, in turn, on an idle VM.
+
+| | Written; read, MB | An offload's CPU, ms | A call after it, ms |
+|---|---|---|---|
+| Raw | 82; 194 | 22, 22, 18 | 59, 53, 50 |
+| Compressed | **52; 155** | 22, 22, 24 | 56, 54, 58 |
+
+Reads fall less than writes, probably as each is rounded up to whole blocks. Zeros cost less to compress than text. A cap of 160 MiB/s did not slow this one sandbox, and did not make the disk count as busy.
+**The main job was not run on this change,** so its gain there, and how often it is on, are not known.
