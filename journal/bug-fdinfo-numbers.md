@@ -28,6 +28,8 @@ A restore in the middle has it begin again. The old routines keep their bytes an
   A family of b26c0424 remembers where its libraries' calls are, and so does not get that one.
 - `fuser` still found nothing. It reads a device as `major * 256 + minor`, so it misses mappings on any disk whose minor is over 255, as under Docker on a busy host. The constant device is now 10:254, in place of 0:524286.
   A family that was saved with the old one keeps it (`State.small_minor`), and so keeps that fault of `fuser`.
+- An independent tester found two wrong answers that the copy had made. `cp` refused it, as its `fstat` differed from the path's `stat` (CK-1). The copy now carries the original's numbers, which the stub of `fstat` gives back; that of `statx` does not.
+  And a process that read its own `maps` by pid was shown the stub's memory, which was gone by then (CK-2). The stub now knows that line, and leaves the kernel's file in place.
 
 **Cost.** No system call for any other `open`, and ten to fifteen for one of these. Not timed.
 
@@ -43,5 +45,5 @@ Each but the last has a marked test in [test_rarer_forms.py](../sdk/python/tests
 |---|---|
 | Pipes and sockets get new numbers at a fork | The kernel takes them from a counter of the whole machine, which no call sets, and siblings live side by side. |
 | A copy shows the moment of its `open`, also after a rewind. `/proc/self/fd` calls it a memfd. **That is new.** | A live file would be a mount, which the kernel refuses for `fdinfo`, or a descriptor of lazyfs, which no capture could open again by its path. |
-| `/proc/self/maps` has the kernel's numbers | glibc reads it for the main thread's stack, so at each start of a Rust or Java program, and a crash handler may keep it open. A stale copy would be the worse answer. |
+| A process's own `maps` has the kernel's numbers | glibc reads it for the main thread's stack, so at each start of a Rust or Java program, and a crash handler may keep it open. A stale copy would be the worse answer. |
 | So have `smaps`, and `fdinfo`'s `ino` and watches | The same: their readers watch counters and offsets. |

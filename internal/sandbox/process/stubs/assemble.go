@@ -115,7 +115,12 @@ const (
 func (a *assembler) skip(opcode byte) (land func()) {
 	a.emit(opcode, 0)
 	from := len(a.code)
-	return func() { a.code[from-1] = byte(len(a.code) - from) }
+	return func() {
+		if len(a.code)-from > math.MaxInt8 {
+			panic("a short jump is too long") // no program's code lies within one
+		}
+		a.code[from-1] = byte(len(a.code) - from)
+	}
 }
 
 // skipFar is skip for any distance.

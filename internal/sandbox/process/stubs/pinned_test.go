@@ -61,3 +61,10 @@ func TestTheStubsOfLevelTwoKeepTheirBytes(t *testing.T) {
 		t.Errorf("the header and the routines have the hash %s, not %s", got, want)
 	}
 }
+
+// No capture or restore depends on these bytes. But every program runs them, so a change must be meant.
+func TestTheRoutinesForTextKeepTheirBytes(t *testing.T) {
+	if got, want := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%x", textRoutines))), "d6220ebc1b72e0ee"; got != want {
+		t.Errorf("their %d bytes have the hash %s, not %s", len(textRoutines.code), got, want)
+	}
+}

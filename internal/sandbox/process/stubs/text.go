@@ -9,7 +9,7 @@ import (
 // The kernel writes its own numbers into mountinfo, maps, locks and fdinfo, and find, lsof and fuser compare those with
 // what stat says. So when code that is shown constant numbers has opened one, its stub puts a translated copy in the
 // descriptor's place. If there is nothing to translate, or anything fails, the descriptor stays as the kernel gave it.
-// /proc/self/maps is left alone, as runtimes read it at every start. journal/bug-fdinfo-numbers.md has the alternatives.
+// A process's own maps are left alone, as runtimes read them at every start. journal/bug-fdinfo-numbers.md has the alternatives.
 
 // textRoutines follow the others in a Template's pages, whose stubs call these in their place. They pass on most calls.
 // Neither a capture nor a restore knows of them.
@@ -42,7 +42,8 @@ const copySeals = unix.F_SEAL_SEAL | unix.F_SEAL_SHRINK | unix.F_SEAL_GROW | uni
 
 // textDispatch also lets an epoll_ctl of a copy succeed. Programs watch mountinfo for changes, and can make none.
 func (a *assembler) textDispatch(sequel uint64) {
-	made := []byte{0x31, 0xc9, ret}     // xor ecx, ecx
+	made := []byte{0x31, 0xc9, ret} // xor ecx, ecx
+	a.statCopyAsOriginal()
 	a.emitWith32(unix.SYS_OPENAT, 0x3d) // cmp eax, SYS_openat
 	isOpenat := a.skip(shortIfEqual)
 	a.emit(0x83, 0xf8, unix.SYS_OPEN) // cmp eax, SYS_open
@@ -141,8 +142,8 @@ func (a *assembler) replaceText() {
 	a.emit(0x41, 0x89, 0xc4, 0x31, 0xff) // mov r12d, eax; xor edi, edi
 	a.set(rsi, textMemory)
 	a.set(rdx, unix.PROT_READ|unix.PROT_WRITE)
-	a.emitWith32(unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, 0x41, 0xba) // mov r10d, the flags
-	a.emit(0x49, 0x83, 0xc8, 0xff, 0x45, 0x31, 0xc9)              // or r8, -1; xor r9d, r9d
+	a.emitWith32(unix.MAP_SHARED|unix.MAP_ANONYMOUS, 0x41, 0xba) // mov r10d, the flags; so it joins no neighbour
+	a.emit(0x49, 0x83, 0xc8, 0xff, 0x45, 0x31, 0xc9)             // or r8, -1; xor r9d, r9d
 	a.call(unix.SYS_MMAP)
 	a.emit(0x48, 0x85, 0xc0) // test rax, rax
 	noMemory := a.skipFar(0x0f, farIfNegative)
@@ -161,6 +162,7 @@ func (a *assembler) replaceText() {
 	failures := a.copyText()
 	a.emit(0x45, 0x85, 0xc9) // test r9d, r9d
 	same := a.skip(shortIfEqual)
+	a.markCopy()
 	a.emit(0x44, 0x89, 0xe7) // mov edi, r12d
 	a.set(rsi, unix.F_GETFD)
 	a.call(unix.SYS_FCNTL)
@@ -206,14 +208,14 @@ func (a *assembler) copyText() (failures []func()) {
 	a.emit(0x49, 0x01, 0xc6, 0x4c, 0x8d, 0x04, 0x06) // add r14, rax; lea r8, [rsi+rax]
 	a.emit(0x41, 0x83, 0x20, 0)                      // and dword [r8], 0
 	a.emitWith32(toTranslation, 0x48, 0x8d, 0xbe)    // lea rdi, [rsi+toTranslation]
-	a.translateLines()
+	failures = append(failures, a.translateLines())
 	a.emitWith32(readAt+toTranslation, 0x48, 0x8d, 0xb3)         // lea rsi, [rbx+readAt+toTranslation]
 	a.emit(0x48, 0x89, 0xfa, 0x48, 0x29, 0xf2, 0x44, 0x89, 0xef) // mov rdx, rdi; sub rdx, rsi; mov edi, r13d
 	a.emit(0x4d, 0x89, 0xfa, 0x49, 0x01, 0xd7, 0x4c, 0x3b, 0x3b) // mov r10, r15; add r15, rdx; cmp r15, [rbx]
-	failures = append(failures, a.skip(shortIfAbove))            // or it would get SIGXFSZ
+	failures = append(failures, a.skipFar(0x0f, farIfAbove))     // or it would get SIGXFSZ
 	a.call(unix.SYS_PWRITE64)
 	a.emit(0x48, 0x39, 0xd0) // cmp rax, rdx
-	failures = append(failures, a.skip(shortIfNotEqual))
+	failures = append(failures, a.skipFar(0x0f, farIfNotEqual))
 	a.emitRelative(next, jumpOpcode)
 	end()
 	a.emitRelative(deviceNowAt, 0x48, 0x3b, 0x2d) // cmp rbp, [now]
@@ -223,7 +225,8 @@ func (a *assembler) copyText() (failures []func()) {
 
 // translateLines copies the text between rsi and r8 to rdi. The first device of a line is the disk's if its major is zero
 // and its minor is the header's. In mountinfo it is "0:45". Elsewhere it is "00:2d", and an inode number follows.
-func (a *assembler) translateLines() {
+// It jumps out at a line that begins with rbx: those are the process's own maps, with memory that is about to go.
+func (a *assembler) translateLines() (own func()) {
 	var ends []func()
 	copyByte := func() {
 		const farIfNotBelow = 0x83
@@ -238,6 +241,10 @@ func (a *assembler) translateLines() {
 	over()
 	a.emit(0x45, 0x31, 0xd2) // xor r10d, r10d
 	line := a.here()
+	setBase(16)
+	a.emitRelative(parse, callOpcode)
+	a.emit(0x48, 0x39, 0xd8) // cmp rax, rbx
+	own = a.skipFar(0x0f, farIfEqual)
 	a.emit(0x31, 0xd2) // xor edx, edx, which has the last four bytes
 	search := a.here()
 	copyByte()
@@ -293,6 +300,7 @@ func (a *assembler) translateLines() {
 	for _, land := range ends {
 		land()
 	}
+	return own
 }
 
 // parseRoutine reads the number at rsi, in the base r10, into rax. It leaves its end in r11.

@@ -207,20 +207,35 @@ numbers = {path + "\\n": named(path) for path in ("/new", "/etc/passwd")}
 libc.mmap.argtypes = [ctypes.c_long] * 6
 for path in 1000 * list(numbers): libc.mmap(0, 1, 1, 2, fd := os.open(path[:-1], 0), 0); os.close(fd)
 want = [(head, path, *numbers[path]) for head, path, *_ in rows("self") if path in numbers]
+if not (other := os.fork()): os.closerange(0, 9); signal.pause()
 open("/ready", "w").close()
 held = os.listdir("/proc/self/fd")
-while not os.path.exists("/go"): assert [row for row in rows(os.getpid()) if row[1] in numbers] == want
+while not os.path.exists("/go"): assert [row for row in rows(other) if row[1] in numbers] == want
 print(len(want), os.listdir("/proc/self/fd") == held)
 print([fcntl.fcntl(libc.open(b"/proc/self/mountinfo", flag), fcntl.F_GETFD) for flag in (0, os.O_CLOEXEC)])
 print(b" 10:254 / / " in os.read(libc.syscall(2, b"/proc/self/mountinfo", 0), 9999))
 signal.signal(signal.SIGXFSZ, signal.SIG_DFL); resource.setrlimit(resource.RLIMIT_FSIZE, (9999, 9999))
-print(len(rows(os.getpid())) > len(want))"""
+print(len(rows(other)) > len(want))"""
     box = yard.create("base")
     command = begin(box, program)
     for _ in range(6):
         parent, (box,) = box, box.snapshot().fork()
         parent.destroy()
     expect("it printed", finish(box, command), "2000 True\n[0, 1]\nTrue\nTrue")
+
+
+def test_the_text_of_proc_can_be_copied(yard):
+    script = """for f in $$/maps self/mountinfo; do cp /proc/$f /a; install /proc/$f /b; [ -s /a ] || echo no; done
+stat -c %a /a
+python3 -c 'import os; p = "/proc/self/mountinfo"; print(os.stat(os.open(p, 0))[:7] == os.stat(p)[:7])'"""
+    expect("it printed", verdict(yard.create("base").exec, script), "444\nTrue")
+
+
+def test_a_program_can_read_all_that_its_own_maps_call_writable(yard):
+    program = """import ctypes, os
+for row in open(f"/proc/{os.getpid()}/maps").read().splitlines():
+    if " rw-" in row and "heap" not in row: ctypes.string_at(int(row.split("-")[0], 16), 1)"""
+    expect("it printed", verdict(yard.create("base").exec, ["python3", "-c", program]), "")
 
 
 def test_programs_that_are_captured_as_they_start_agree_on_numbers(yard):
