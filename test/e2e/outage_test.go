@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -73,5 +74,26 @@ func TestACrashIsKnownAsSoonAsItsHostIsBack(t *testing.T) {
 		}
 		check(t, box.Resume(ctx))
 		wantOutput(t, box, "ls /unsaved || echo gone", "gone")
+	}
+}
+
+func TestNothingResumesAfterARestoreUntilEarlierHostsAreWaitedOut(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB"), t.Context()
+	earlier := func() []string { return must(filepath.Glob(filepath.Join(c.Dir, "store/*/term/*/enrolled-0")))(t) }
+	box := must(c.Create(ctx, "base"))(t)
+	check(t, box.Pause(ctx))
+	eventually(t, "the host has enrolled", func() bool { return len(earlier()) > 0 })
+	old := must(c.Status(ctx, true))(t).Hosts[0].Incarnation
+
+	must(client.Call(ctx, c.Client, c.Yard.DeclareRestore, &api.Empty{}))(t)
+	eventually(t, "the host has started afresh", func() bool {
+		return slices.ContainsFunc(must(c.Status(ctx, true))(t).Hosts, func(h *api.HostStatus) bool { return h.Incarnation != old && h.State == "live" })
+	})
+	// A new sandbox need not wait. Its save shows the host that witnesses are quick.
+	check(t, must(c.Create(ctx, "base", client.Options{Queue: time.Minute}))(t).Pause(ctx))
+	check(t, box.Resume(ctx, client.Options{Queue: time.Minute}))
+	if left := earlier(); len(left) > 0 {
+		t.Errorf("it runs, and the store still has %v", left)
 	}
 }
