@@ -108,4 +108,9 @@ func TestDrainOfARestartedHost(t *testing.T) {
 		}
 	})
 	drain("control, with no crash", "host1", func() {})
+
+	eventually(t, "host1 is seen to drain", func() bool { return slices.Equal(statesOf(ctx, t, c, "host1"), []string{"draining"}) })
+	crash(t, c, "host1")
+	eventually(t, "host1 has started afresh", func() bool { return slices.Contains(statesOf(ctx, t, c, "host1"), "live") })
+	drain("after a crash of the daemon alone", "host1", func() {})
 }
