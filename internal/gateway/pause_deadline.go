@@ -14,7 +14,10 @@ import (
 // A tenth of a pause's deadline, up to mostSettling, is kept for finding out what has been saved.
 const mostSettling = 3 * time.Second
 
-var errOutOfTime = api.Errorf(api.Unavailable, "it was not saved by the pause's deadline")
+var (
+	errOutOfTime = api.Errorf(api.Unavailable, "it was not saved by the pause's deadline")
+	errMayBeMore = api.Errorf(api.Unavailable, "the pause's deadline came before its last listing, so more sandboxes may be unsaved than it names")
+)
 
 // pauseInTime runs a pause. If that has a deadline, it stops the work shortly before, and reports the rest from their records.
 func (g *Gateway) pauseInTime(ctx context.Context, req *api.BatchRequest, send func(*api.Progress) error) error {
@@ -32,7 +35,13 @@ func (g *Gateway) pauseInTime(ctx context.Context, req *api.BatchRequest, send f
 	defer stop()
 
 	decided := map[string]bool{}
-	err := g.runBatch(working, req, g.ledger.ListSandboxes, g.pauseRound, withLatecomers, func(progress *api.Progress) error {
+	found := slices.Clone(req.Ids)
+	list := func(ctx context.Context, labels map[string]string, page string, limit int) ([]*ledger.Sandbox, string, error) {
+		records, next, err := g.ledger.ListSandboxes(ctx, labels, page, limit)
+		found = append(found, idsOf(records)...)
+		return records, next, err
+	}
+	err := g.runBatch(working, req, list, g.pauseRound, withLatecomers, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			decided[outcome.Id] = outcome.Failure.GetKind() != api.Unavailable
 		}
@@ -45,6 +54,16 @@ func (g *Gateway) pauseInTime(ctx context.Context, req *api.BatchRequest, send f
 	rest, err := g.undecided(ctx, req, decided)
 	for _, outcome := range rest {
 		decided[outcome.Id] = true
+	}
+	if err != nil { // there was no time to read them
+		for _, id := range found {
+			if !decided[id] {
+				decided[id], rest = true, append(rest, failed(id, errOutOfTime))
+			}
+		}
+		if err = errMayBeMore; len(req.Ids) > 0 {
+			err = nil
+		}
 	}
 	for part := range slices.Chunk(rest, maxOutcomes) {
 		if err := send(&api.Progress{Total: uint64(len(decided)), Outcomes: part, OutOfTime: true}); err != nil {
@@ -69,7 +88,7 @@ func (g *Gateway) undecided(ctx context.Context, req *api.BatchRequest, decided 
 		ids := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(req.Ids))), func(id string) bool { return decided[id] })
 		records, err := g.ledger.GetSandboxes(ctx, ids)
 		if err != nil {
-			return allFailed(ids, errOutOfTime), nil
+			return nil, err
 		}
 		for i, id := range ids {
 			add(id, records[i])

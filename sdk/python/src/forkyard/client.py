@@ -367,7 +367,7 @@ class AsyncClient(Uncopied):
                         if on_progress and page:
                             on_progress(len(done), total)
             except Unavailable as error:
-                if await _rested(attempts.failed(error), due):
+                if not out_of_time and await _rested(attempts.failed(error), due):
                     continue
                 error.failures, error.outcomes = dict(failures), list(done.values())
                 if "ids" not in chosen:  # nobody knows which the others are
