@@ -387,7 +387,9 @@ type HostBatch struct {
 	// For Overdue and Pause: the times to live that have run out, by id. A sandbox that has been renewed since is not paused.
 	Lives map[string]*Life `protobuf:"bytes,65,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For Pause: how long it is until the call is given up.
-	Deadline      *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// For Resume: as in BatchRequest.
+	Salvaged      bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *HostBatch) GetDeadline() *durationpb.Duration {
 	return nil
 }
 
+func (x *HostBatch) GetSalvaged() bool {
+	if x != nil {
+		return x.Salvaged
+	}
+	return false
+}
+
 type Life struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ttl           *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
@@ -643,7 +652,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc3\x04\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xe0\x04\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -658,7 +667,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\tdisplaces\x18D \x01(\bR\tdisplaces\x12&\n" +
 	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\x127\n" +
 	"\x05lives\x18A \x03(\v2!.forkyard.v1.HostBatch.LivesEntryR\x05lives\x126\n" +
-	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x1aK\n" +
+	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x1aK\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +

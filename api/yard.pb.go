@@ -180,7 +180,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Change_Kind int32
@@ -232,7 +232,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -285,7 +285,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{66, 0}
 }
 
 type Empty struct {
@@ -332,6 +332,8 @@ type Failure struct {
 	RetryAfter *durationpb.Duration   `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// With SANDBOX_LOST: the acknowledged state that Resume returns to.
 	Saved *Saved `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	// With SANDBOX_LOST: its host has crashed and kept its files, which a Resume with `salvaged` takes.
+	Salvage *Salvage `protobuf:"bytes,130,opt,name=salvage,proto3" json:"salvage,omitempty"`
 	// With the failure of a command that has ended: how it did.
 	Exit *Exit `protobuf:"bytes,20,opt,name=exit,proto3" json:"exit,omitempty"`
 	// With INTERRUPTED: the failure that the command would have had otherwise, if any.
@@ -398,6 +400,13 @@ func (x *Failure) GetRetryAfter() *durationpb.Duration {
 func (x *Failure) GetSaved() *Saved {
 	if x != nil {
 		return x.Saved
+	}
+	return nil
+}
+
+func (x *Failure) GetSalvage() *Salvage {
+	if x != nil {
+		return x.Salvage
 	}
 	return nil
 }
@@ -510,6 +519,77 @@ func (x *Saved) GetUntried() string {
 	return ""
 }
 
+// A Salvage is a lost sandbox's files, as they were when its host crashed.
+type Salvage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is empty until they are stored.
+	Digest string `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The rest is only in records: the incarnation that is still at it, where they are, or why they are not.
+	By            string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Root          []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Salvage) Reset() {
+	*x = Salvage{}
+	mi := &file_api_yard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Salvage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Salvage) ProtoMessage() {}
+
+func (x *Salvage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
+func (*Salvage) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Salvage) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *Salvage) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Salvage) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Salvage) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // Timing says where a call's time went, in microseconds.
 type Timing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -528,7 +608,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_api_yard_proto_msgTypes[3]
+	mi := &file_api_yard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +620,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[3]
+	mi := &file_api_yard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +633,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{3}
+	return file_api_yard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Timing) GetQueueUs() int64 {
@@ -621,7 +701,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_api_yard_proto_msgTypes[4]
+	mi := &file_api_yard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +713,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[4]
+	mi := &file_api_yard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +726,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{4}
+	return file_api_yard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Limits) GetMemoryMb() uint64 {
@@ -706,7 +786,7 @@ type Network struct {
 
 func (x *Network) Reset() {
 	*x = Network{}
-	mi := &file_api_yard_proto_msgTypes[5]
+	mi := &file_api_yard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +798,7 @@ func (x *Network) String() string {
 func (*Network) ProtoMessage() {}
 
 func (x *Network) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[5]
+	mi := &file_api_yard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +811,7 @@ func (x *Network) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Network.ProtoReflect.Descriptor instead.
 func (*Network) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{5}
+	return file_api_yard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Network) GetOpen() bool {
@@ -773,7 +853,7 @@ type Spec struct {
 
 func (x *Spec) Reset() {
 	*x = Spec{}
-	mi := &file_api_yard_proto_msgTypes[6]
+	mi := &file_api_yard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +865,7 @@ func (x *Spec) String() string {
 func (*Spec) ProtoMessage() {}
 
 func (x *Spec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[6]
+	mi := &file_api_yard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +878,7 @@ func (x *Spec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spec.ProtoReflect.Descriptor instead.
 func (*Spec) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{6}
+	return file_api_yard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Spec) GetLimits() *Limits {
@@ -882,7 +962,7 @@ type Startup struct {
 
 func (x *Startup) Reset() {
 	*x = Startup{}
-	mi := &file_api_yard_proto_msgTypes[7]
+	mi := &file_api_yard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +974,7 @@ func (x *Startup) String() string {
 func (*Startup) ProtoMessage() {}
 
 func (x *Startup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[7]
+	mi := &file_api_yard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +987,7 @@ func (x *Startup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Startup.ProtoReflect.Descriptor instead.
 func (*Startup) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{7}
+	return file_api_yard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Startup) GetEntrypoint() []string {
@@ -989,7 +1069,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1081,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1094,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8}
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1140,7 +1220,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1232,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1245,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Usage) GetParked() bool {
@@ -1241,7 +1321,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1333,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1346,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1366,7 +1446,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1458,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1471,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Image) GetName() string {
@@ -1449,7 +1529,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1541,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1554,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Target) GetSandbox() string {
@@ -1521,7 +1601,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1613,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1626,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1583,7 +1663,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1675,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1688,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -1717,7 +1797,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1809,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1822,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -1762,7 +1842,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1854,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1867,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -1817,7 +1897,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1909,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1922,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -1883,7 +1963,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1975,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1988,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -1935,7 +2015,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2027,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2040,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -1989,7 +2069,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2081,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2094,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -2073,14 +2153,17 @@ type BatchRequest struct {
 	AsACall bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
 	// For Pause: it ends within this time, and saves small sandboxes first. Those that it has not saved are Unavailable. They run on,
 	// unless their commit was on its way.
-	Deadline      *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// For Resume: a lost sandbox starts with its salvaged files and no processes, or is Invalid if it has none.
+	// Off, as those are from the midst of its work. Turn it on where the files are all that matter. It gains no speed. See journal/salvage-after-a-crash.md.
+	Salvaged      bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2175,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2188,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -2192,6 +2275,13 @@ func (x *BatchRequest) GetDeadline() *durationpb.Duration {
 	return nil
 }
 
+func (x *BatchRequest) GetSalvaged() bool {
+	if x != nil {
+		return x.Salvaged
+	}
+	return false
+}
+
 // Progress reports each sandbox of a batch once. One failure stops no other.
 // Empty messages only show that the gateway is alive.
 type Progress struct {
@@ -2209,7 +2299,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2311,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2324,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -2282,7 +2372,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2384,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2397,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetId() string {
@@ -2368,7 +2458,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2470,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2483,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -2438,7 +2528,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2540,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2553,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -2497,7 +2587,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2599,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2612,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -2548,7 +2638,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2650,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2663,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2594,7 +2684,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2696,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2709,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -2664,7 +2754,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2766,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2779,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -2739,7 +2829,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2841,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2854,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -2812,7 +2902,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2914,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2927,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -2908,7 +2998,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3010,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3023,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -2967,7 +3057,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3069,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3082,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -3011,7 +3101,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3113,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3126,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -3066,7 +3156,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3168,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3181,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -3145,7 +3235,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3247,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3260,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3289,7 +3379,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3391,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3404,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -3333,7 +3423,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3435,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3448,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -3387,7 +3477,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3489,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3502,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HostStatus) GetName() string {
@@ -3513,7 +3603,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3615,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3628,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -3699,7 +3789,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3801,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3814,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -3750,7 +3840,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3852,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3865,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -3793,7 +3883,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3895,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3908,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 type CollectResponse struct {
@@ -3833,7 +3923,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3935,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3948,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -3901,7 +3991,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4003,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4016,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -3953,7 +4043,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4055,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4068,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -4039,7 +4129,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4141,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4154,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -4127,7 +4217,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4229,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4242,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -4305,7 +4395,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4407,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4420,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -4367,7 +4457,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4469,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4482,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -4485,7 +4575,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4587,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4600,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Started) GetCommand() string {
@@ -4582,7 +4672,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4684,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4697,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -4680,7 +4770,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4782,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4795,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -4751,7 +4841,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4853,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4866,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -4869,7 +4959,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +4971,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +4984,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -4980,7 +5070,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5082,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5095,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -5069,7 +5159,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +5171,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +5184,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -5136,7 +5226,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5238,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5251,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -5196,7 +5286,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5208,7 +5298,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5221,7 +5311,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -5260,7 +5350,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5272,7 +5362,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5285,7 +5375,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -5348,7 +5438,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5360,7 +5450,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5373,7 +5463,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -5412,7 +5502,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5424,7 +5514,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5437,7 +5527,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -5509,7 +5599,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5521,7 +5611,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5534,7 +5624,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -5584,7 +5674,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5596,7 +5686,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5609,7 +5699,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -5705,7 +5795,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5717,7 +5807,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5730,7 +5820,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -5790,7 +5880,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5802,7 +5892,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5815,7 +5905,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -5867,7 +5957,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +5969,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +5982,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -5951,7 +6041,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5963,7 +6053,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5976,7 +6066,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *FileInfo) GetName() string {
@@ -6059,7 +6149,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6071,7 +6161,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6084,7 +6174,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -6111,7 +6201,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6123,7 +6213,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6136,7 +6226,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -6167,7 +6257,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6269,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6192,7 +6282,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -6235,7 +6325,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6247,7 +6337,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6260,7 +6350,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -6282,13 +6372,14 @@ var File_api_yard_proto protoreflect.FileDescriptor
 const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/yard.proto\x12\vforkyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xdb\x04\n" +
+	"\x05Empty\"\x8c\x05\n" +
 	"\aFailure\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.forkyard.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
 	"\vretry_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12(\n" +
-	"\x05saved\x18\x04 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12%\n" +
+	"\x05saved\x18\x04 \x01(\v2\x12.forkyard.v1.SavedR\x05saved\x12/\n" +
+	"\asalvage\x18\x82\x01 \x01(\v2\x14.forkyard.v1.SalvageR\asalvage\x12%\n" +
 	"\x04exit\x18\x14 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x122\n" +
 	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\x12\x17\n" +
 	"\aon_hold\x18\x16 \x01(\bR\x06onHold\x12\x10\n" +
@@ -6317,7 +6408,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x1d\n" +
 	"\n" +
 	"files_only\x18\x14 \x01(\bR\tfilesOnly\x12\x18\n" +
-	"\auntried\x187 \x01(\tR\auntried\"\xc9\x01\n" +
+	"\auntried\x187 \x01(\tR\auntried\"_\n" +
+	"\aSalvage\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\xc9\x01\n" +
 	"\x06Timing\x12\x19\n" +
 	"\bqueue_us\x18\x01 \x01(\x03R\aqueueUs\x12\x17\n" +
 	"\aetcd_us\x18\x02 \x01(\x03R\x06etcdUs\x12\x19\n" +
@@ -6474,7 +6570,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\xd0\x03\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\xed\x03\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -6487,7 +6583,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12\x1a\n" +
 	"\tas_a_call\x18F \x01(\bR\aasACall\x126\n" +
-	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x1a9\n" +
+	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
@@ -6937,7 +7034,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),              // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),             // 1: forkyard.v1.Sandbox.State
@@ -6946,282 +7043,284 @@ var file_api_yard_proto_goTypes = []any{
 	(*Empty)(nil),                  // 4: forkyard.v1.Empty
 	(*Failure)(nil),                // 5: forkyard.v1.Failure
 	(*Saved)(nil),                  // 6: forkyard.v1.Saved
-	(*Timing)(nil),                 // 7: forkyard.v1.Timing
-	(*Limits)(nil),                 // 8: forkyard.v1.Limits
-	(*Network)(nil),                // 9: forkyard.v1.Network
-	(*Spec)(nil),                   // 10: forkyard.v1.Spec
-	(*Startup)(nil),                // 11: forkyard.v1.Startup
-	(*Sandbox)(nil),                // 12: forkyard.v1.Sandbox
-	(*Usage)(nil),                  // 13: forkyard.v1.Usage
-	(*Snapshot)(nil),               // 14: forkyard.v1.Snapshot
-	(*Image)(nil),                  // 15: forkyard.v1.Image
-	(*Target)(nil),                 // 16: forkyard.v1.Target
-	(*GetRequest)(nil),             // 17: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),            // 18: forkyard.v1.ForkRequest
-	(*AbandonForkRequest)(nil),     // 19: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),           // 20: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),            // 21: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),  // 22: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),  // 23: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),          // 24: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),           // 25: forkyard.v1.BatchRequest
-	(*Progress)(nil),               // 26: forkyard.v1.Progress
-	(*Outcome)(nil),                // 27: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),    // 28: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),        // 29: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),            // 30: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),           // 31: forkyard.v1.DiffResponse
-	(*Change)(nil),                 // 32: forkyard.v1.Change
-	(*ImportImageRequest)(nil),     // 33: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),       // 34: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),      // 35: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),       // 36: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),      // 37: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),     // 38: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),          // 39: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),         // 40: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),      // 41: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),     // 42: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),             // 43: forkyard.v1.HostStatus
-	(*Load)(nil),                   // 44: forkyard.v1.Load
-	(*EvictRequest)(nil),           // 45: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),           // 46: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),         // 47: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),        // 48: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),            // 49: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),           // 50: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),          // 51: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),            // 52: forkyard.v1.ExecRequest
-	(*Window)(nil),                 // 53: forkyard.v1.Window
-	(*ExecEvent)(nil),              // 54: forkyard.v1.ExecEvent
-	(*Started)(nil),                // 55: forkyard.v1.Started
-	(*Exit)(nil),                   // 56: forkyard.v1.Exit
-	(*CommandLog)(nil),             // 57: forkyard.v1.CommandLog
-	(*LogEntry)(nil),               // 58: forkyard.v1.LogEntry
-	(*Stalled)(nil),                // 59: forkyard.v1.Stalled
-	(*AttachRequest)(nil),          // 60: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),           // 61: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),          // 62: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),          // 63: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),            // 64: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),   // 65: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),        // 66: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),       // 67: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),       // 68: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),    // 69: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),            // 70: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),            // 71: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),               // 72: forkyard.v1.FileInfo
-	(*StatResponse)(nil),           // 73: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),        // 74: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),            // 75: forkyard.v1.DialRequest
-	(*DialResponse)(nil),           // 76: forkyard.v1.DialResponse
-	nil,                            // 77: forkyard.v1.Spec.EnvEntry
-	nil,                            // 78: forkyard.v1.Sandbox.LabelsEntry
-	nil,                            // 79: forkyard.v1.Snapshot.LabelsEntry
-	nil,                            // 80: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                            // 81: forkyard.v1.ListRequest.LabelsEntry
-	nil,                            // 82: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                            // 83: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                            // 84: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                            // 85: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                            // 86: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                            // 87: forkyard.v1.ExecRequest.EnvEntry
-	nil,                            // 88: forkyard.v1.CommandInfo.EnvEntry
-	nil,                            // 89: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                            // 90: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),    // 91: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 92: google.protobuf.Timestamp
+	(*Salvage)(nil),                // 7: forkyard.v1.Salvage
+	(*Timing)(nil),                 // 8: forkyard.v1.Timing
+	(*Limits)(nil),                 // 9: forkyard.v1.Limits
+	(*Network)(nil),                // 10: forkyard.v1.Network
+	(*Spec)(nil),                   // 11: forkyard.v1.Spec
+	(*Startup)(nil),                // 12: forkyard.v1.Startup
+	(*Sandbox)(nil),                // 13: forkyard.v1.Sandbox
+	(*Usage)(nil),                  // 14: forkyard.v1.Usage
+	(*Snapshot)(nil),               // 15: forkyard.v1.Snapshot
+	(*Image)(nil),                  // 16: forkyard.v1.Image
+	(*Target)(nil),                 // 17: forkyard.v1.Target
+	(*GetRequest)(nil),             // 18: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),            // 19: forkyard.v1.ForkRequest
+	(*AbandonForkRequest)(nil),     // 20: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),           // 21: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),            // 22: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),  // 23: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),  // 24: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),          // 25: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),           // 26: forkyard.v1.BatchRequest
+	(*Progress)(nil),               // 27: forkyard.v1.Progress
+	(*Outcome)(nil),                // 28: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),    // 29: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),        // 30: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),            // 31: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),           // 32: forkyard.v1.DiffResponse
+	(*Change)(nil),                 // 33: forkyard.v1.Change
+	(*ImportImageRequest)(nil),     // 34: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),       // 35: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),      // 36: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),       // 37: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),      // 38: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),     // 39: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),          // 40: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),         // 41: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),      // 42: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),     // 43: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),             // 44: forkyard.v1.HostStatus
+	(*Load)(nil),                   // 45: forkyard.v1.Load
+	(*EvictRequest)(nil),           // 46: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),           // 47: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),         // 48: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),        // 49: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),            // 50: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),           // 51: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),          // 52: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),            // 53: forkyard.v1.ExecRequest
+	(*Window)(nil),                 // 54: forkyard.v1.Window
+	(*ExecEvent)(nil),              // 55: forkyard.v1.ExecEvent
+	(*Started)(nil),                // 56: forkyard.v1.Started
+	(*Exit)(nil),                   // 57: forkyard.v1.Exit
+	(*CommandLog)(nil),             // 58: forkyard.v1.CommandLog
+	(*LogEntry)(nil),               // 59: forkyard.v1.LogEntry
+	(*Stalled)(nil),                // 60: forkyard.v1.Stalled
+	(*AttachRequest)(nil),          // 61: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),           // 62: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),          // 63: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),          // 64: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),            // 65: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),   // 66: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),        // 67: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),       // 68: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),       // 69: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),    // 70: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),            // 71: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),            // 72: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),               // 73: forkyard.v1.FileInfo
+	(*StatResponse)(nil),           // 74: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),        // 75: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),            // 76: forkyard.v1.DialRequest
+	(*DialResponse)(nil),           // 77: forkyard.v1.DialResponse
+	nil,                            // 78: forkyard.v1.Spec.EnvEntry
+	nil,                            // 79: forkyard.v1.Sandbox.LabelsEntry
+	nil,                            // 80: forkyard.v1.Snapshot.LabelsEntry
+	nil,                            // 81: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                            // 82: forkyard.v1.ListRequest.LabelsEntry
+	nil,                            // 83: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                            // 84: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                            // 85: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                            // 86: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                            // 87: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                            // 88: forkyard.v1.ExecRequest.EnvEntry
+	nil,                            // 89: forkyard.v1.CommandInfo.EnvEntry
+	nil,                            // 90: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                            // 91: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),    // 92: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 93: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	91,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	92,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	56,  // 3: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
-	5,   // 4: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	92,  // 5: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
-	8,   // 6: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
-	9,   // 7: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	77,  // 8: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	11,  // 9: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	1,   // 10: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	10,  // 11: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	78,  // 12: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	6,   // 13: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	92,  // 14: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	92,  // 15: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	13,  // 16: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	91,  // 17: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	10,  // 18: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	79,  // 19: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	92,  // 20: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	92,  // 21: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	7,   // 22: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	10,  // 23: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	92,  // 24: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	10,  // 25: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	80,  // 26: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	91,  // 27: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	91,  // 28: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	12,  // 29: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	7,   // 30: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	81,  // 31: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	12,  // 32: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	14,  // 33: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	16,  // 34: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	91,  // 35: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	9,   // 36: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	82,  // 37: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	91,  // 38: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	91,  // 39: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	27,  // 40: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 41: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	7,   // 42: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	16,  // 43: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	83,  // 44: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	91,  // 45: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	16,  // 46: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	32,  // 47: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 48: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	10,  // 49: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	84,  // 50: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	9,   // 51: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	15,  // 52: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	43,  // 53: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	85,  // 54: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	86,  // 55: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	44,  // 56: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	16,  // 57: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	87,  // 58: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	91,  // 59: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	53,  // 60: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	55,  // 61: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	56,  // 62: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	59,  // 63: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	14,  // 64: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	7,   // 65: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	59,  // 66: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	58,  // 67: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	92,  // 68: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	56,  // 69: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	16,  // 70: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	16,  // 71: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	16,  // 72: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	16,  // 73: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	53,  // 74: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	88,  // 75: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	64,  // 76: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	16,  // 77: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	16,  // 78: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	89,  // 79: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	16,  // 80: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 81: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	16,  // 82: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	16,  // 83: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	92,  // 84: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	90,  // 85: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	72,  // 86: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	72,  // 87: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	16,  // 88: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	18,  // 89: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	19,  // 90: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	17,  // 91: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	21,  // 92: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	24,  // 93: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	25,  // 94: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	25,  // 95: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	25,  // 96: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	25,  // 97: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	28,  // 98: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	29,  // 99: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	17,  // 100: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	21,  // 101: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	17,  // 102: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	30,  // 103: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	17,  // 104: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	33,  // 105: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	34,  // 106: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	35,  // 107: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	36,  // 108: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	17,  // 109: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	37,  // 110: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	17,  // 111: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	39,  // 112: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	45,  // 113: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	46,  // 114: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	17,  // 115: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	47,  // 116: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	49,  // 117: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	4,   // 118: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
-	41,  // 119: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	52,  // 120: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	60,  // 121: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	61,  // 122: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	62,  // 123: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	63,  // 124: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	16,  // 125: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	66,  // 126: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	68,  // 127: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	69,  // 128: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	70,  // 129: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	70,  // 130: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	70,  // 131: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	70,  // 132: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	70,  // 133: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	71,  // 134: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	75,  // 135: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	20,  // 136: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 137: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	12,  // 138: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	22,  // 139: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	12,  // 140: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	26,  // 141: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	26,  // 142: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	26,  // 143: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	26,  // 144: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	14,  // 145: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	12,  // 146: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	14,  // 147: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	23,  // 148: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 149: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	31,  // 150: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	57,  // 151: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	15,  // 152: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	15,  // 153: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	15,  // 154: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	15,  // 155: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	15,  // 156: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	38,  // 157: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 158: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	40,  // 159: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 160: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	26,  // 161: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 162: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	48,  // 163: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	50,  // 164: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 165: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	42,  // 166: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	54,  // 167: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	54,  // 168: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	51,  // 169: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	51,  // 170: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	51,  // 171: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	65,  // 172: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	67,  // 173: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	51,  // 174: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	51,  // 175: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	67,  // 176: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	73,  // 177: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	74,  // 178: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	51,  // 179: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	51,  // 180: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	51,  // 181: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	76,  // 182: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	136, // [136:183] is the sub-list for method output_type
-	89,  // [89:136] is the sub-list for method input_type
-	89,  // [89:89] is the sub-list for extension type_name
-	89,  // [89:89] is the sub-list for extension extendee
-	0,   // [0:89] is the sub-list for field type_name
+	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
+	57,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
+	93,  // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
+	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
+	78,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	12,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	1,   // 11: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	11,  // 12: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	79,  // 13: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	6,   // 14: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	93,  // 15: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	93,  // 16: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	14,  // 17: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	92,  // 18: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	11,  // 19: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	80,  // 20: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	93,  // 21: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	93,  // 22: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	8,   // 23: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	11,  // 24: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	93,  // 25: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	11,  // 26: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	81,  // 27: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	92,  // 28: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	92,  // 29: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	13,  // 30: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 31: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	82,  // 32: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	13,  // 33: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	15,  // 34: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	17,  // 35: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	92,  // 36: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 37: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	83,  // 38: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	92,  // 39: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	92,  // 40: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	28,  // 41: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 42: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 43: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	17,  // 44: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	84,  // 45: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	92,  // 46: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	17,  // 47: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	33,  // 48: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 49: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 50: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	85,  // 51: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 52: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	16,  // 53: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	44,  // 54: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	86,  // 55: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	87,  // 56: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	45,  // 57: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	17,  // 58: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	88,  // 59: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	92,  // 60: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	54,  // 61: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	56,  // 62: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	57,  // 63: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	60,  // 64: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	15,  // 65: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 66: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	60,  // 67: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	59,  // 68: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	93,  // 69: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	57,  // 70: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	17,  // 71: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	17,  // 72: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	17,  // 73: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	17,  // 74: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	54,  // 75: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	89,  // 76: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	65,  // 77: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	17,  // 78: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	17,  // 79: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	90,  // 80: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	17,  // 81: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 82: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	17,  // 83: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	17,  // 84: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	93,  // 85: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	91,  // 86: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	73,  // 87: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	73,  // 88: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	17,  // 89: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	19,  // 90: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	20,  // 91: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	18,  // 92: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	22,  // 93: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	25,  // 94: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	26,  // 95: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	26,  // 96: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	26,  // 97: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	26,  // 98: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	29,  // 99: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	30,  // 100: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	18,  // 101: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 102: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	18,  // 103: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	31,  // 104: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	18,  // 105: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	34,  // 106: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	35,  // 107: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	36,  // 108: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	37,  // 109: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	18,  // 110: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	38,  // 111: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	18,  // 112: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	40,  // 113: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	46,  // 114: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	47,  // 115: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	18,  // 116: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	48,  // 117: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	50,  // 118: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	4,   // 119: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
+	42,  // 120: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	53,  // 121: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	61,  // 122: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	62,  // 123: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	63,  // 124: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	64,  // 125: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	17,  // 126: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	67,  // 127: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	69,  // 128: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	70,  // 129: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	71,  // 130: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	71,  // 131: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	71,  // 132: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	71,  // 133: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	71,  // 134: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	72,  // 135: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	76,  // 136: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	21,  // 137: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 138: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	13,  // 139: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	23,  // 140: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	13,  // 141: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	27,  // 142: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	27,  // 143: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	27,  // 144: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	27,  // 145: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	15,  // 146: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	13,  // 147: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	15,  // 148: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	24,  // 149: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 150: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	32,  // 151: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	58,  // 152: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	16,  // 153: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	16,  // 154: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	16,  // 155: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	16,  // 156: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	16,  // 157: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	39,  // 158: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 159: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	41,  // 160: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 161: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	27,  // 162: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 163: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	49,  // 164: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	51,  // 165: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 166: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	43,  // 167: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	55,  // 168: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	55,  // 169: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	52,  // 170: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	52,  // 171: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	52,  // 172: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	66,  // 173: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	68,  // 174: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	52,  // 175: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	52,  // 176: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	68,  // 177: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	74,  // 178: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	75,  // 179: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	52,  // 180: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	52,  // 181: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	52,  // 182: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	77,  // 183: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	137, // [137:184] is the sub-list for method output_type
+	90,  // [90:137] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -7229,12 +7328,12 @@ func file_api_yard_proto_init() {
 	if File_api_yard_proto != nil {
 		return
 	}
-	file_api_yard_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[14].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[15].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[50].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[51].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
@@ -7246,7 +7345,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

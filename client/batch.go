@@ -29,6 +29,8 @@ type Batch struct {
 	Avoid       []string
 	// OrFilesOnly is for Resume: a sandbox whose processes cannot be restored goes on with its files alone, and a warning.
 	OrFilesOnly bool
+	// Salvaged is for Resume: a sandbox that was lost in a crash starts with its files as they were then, and no processes.
+	Salvaged bool
 	// AsACall is for Resume: a hold stays, and so does a loss.
 	AsACall bool
 	// Hold is for Pause: only Resume then ends it, and calls that would resume a sandbox wait for that.
@@ -155,7 +157,7 @@ const deadlineGrace = time.Second
 func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
 	req := &api.BatchRequest{
 		Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid,
-		Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly, AsACall: b.AsACall,
+		Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly, AsACall: b.AsACall, Salvaged: b.Salvaged,
 	}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)

@@ -207,8 +207,10 @@ func resumeCommand() *cobra.Command {
 	avoid := cmd.Flags().StringSlice("avoid", nil, "hosts that will not do")
 	// Off by default: BatchRequest.or_files_only in api/yard.proto says why.
 	orFilesOnly := cmd.Flags().Bool("or-files-only", false, "go on without the processes if they cannot be restored")
+	// Off by default: BatchRequest.salvaged in api/yard.proto says why.
+	salvaged := cmd.Flags().Bool("salvaged", false, "give lost ones their files as they were at their host's crash, and no processes")
 	resume := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
-		b.OrElsewhere, b.Avoid, b.OrFilesOnly = *orElsewhere, *avoid, *orFilesOnly
+		b.OrElsewhere, b.Avoid, b.OrFilesOnly, b.Salvaged = *orElsewhere, *avoid, *orFilesOnly, *salvaged
 		return c.Resume(ctx, b)
 	}
 	return define(cmd, func(ctx context.Context, s *session, ids []string) error {

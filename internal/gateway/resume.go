@@ -12,6 +12,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
@@ -49,7 +50,7 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	deadline := time.Now().Add(req.Queue.AsDuration())
 	for _, siblings := range families(slices.Concat(s.paused, s.lost, givenUp)) {
 		all.Go(func() error {
-			w := wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid, orFilesOnly: req.OrFilesOnly}
+			w := wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid, orFilesOnly: req.OrFilesOnly, salvaged: req.Salvaged}
 			report(g.resumeGroup(ctx, siblings, w, req.Key, true, deadline)...)
 			return nil
 		})
@@ -109,6 +110,9 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 	if err := g.ledger.CheckRewrite(records...); err != nil {
 		return allFailed(ids, err)
 	}
+	if w.salvaged && g.ledger.Level() < level.Two { // an older host would return to the last save instead
+		return allFailed(ids, invalid("no files are salvaged until the cluster's level has been raised"))
+	}
 	w.count, w.parent, w.needs, w.packs = len(ids), records[0].Parent, records[0].Needs, ownPacks(records[0].Root)
 	w.limits = records[0].Spec.GetLimits()
 	w.returning = len(ids) > 1
@@ -130,7 +134,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly,
+			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly, Salvaged: w.salvaged,
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

@@ -191,7 +191,7 @@ func (h *Host) startLocked(ctx, life context.Context, b *box, beforeRunning func
 	if err := h.mayUseRecords(ctx); err != nil {
 		return err
 	}
-	options := startOptions(b.record)
+	options := h.bequeathing(b.record)
 	options.BeforeRunning = beforeRunning
 	started, err := h.runtime.Start(phase.Lend(life, ctx), b.record.Root, options)
 	if err == nil {

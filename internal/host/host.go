@@ -129,7 +129,7 @@ type Host struct {
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
 // Any other return means that the sandboxes must be killed.
 func Run(ctx context.Context, config Config, given *warden.Daemon) error {
-	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Whole: given.Whole, Ceiling: given.Ceiling}
+	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Keeper: given.Keeper, Whole: given.Whole, Ceiling: given.Ceiling}
 	return run(ctx, config, kept, func(h *Host) error { return h.open(given) })
 }
 
@@ -176,6 +176,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.guardStorage()
 	go h.noteOutages()
 	go h.keepWitnesses()
+	go h.inherit()                     // only now, so that whoever hears of a loss finds this host to resume on
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
 	}
@@ -263,12 +264,6 @@ func (h *Host) join(ctx context.Context) (err error) {
 	}
 	if err := h.ledger.ConfirmName(ctx, h.self, checked); err != nil {
 		return err
-	}
-	// Only now, so that whoever hears of the loss finds this host to resume on.
-	if last := h.given.Lineage.Succeed(string(h.self.ID)); last != "" {
-		if err := h.ledger.Retire(ctx, ledger.IncarnationID(last)); err != nil {
-			return err
-		}
 	}
 	mark, err := h.ledger.GetMark(ctx) // a later restore ends this incarnation
 	if err != nil {

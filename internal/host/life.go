@@ -262,6 +262,11 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			go func() { _, _ = snapshot.OpenGuarded(ctx, h.chunks, r.Root, func() error { return errEnough }) }()
 		}
 		next := *r
+		if req.Salvaged && !r.Paused() {
+			if results[b] = h.takeSalvaged(ctx, &next); results[b] != nil {
+				continue
+			}
+		}
 		next.Claim(h.self.ID, req.Key)
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -36,6 +37,7 @@ type Given struct {
 	Listener net.Listener
 	Fence    Fence
 	Lineage  warden.Lineage
+	Keeper   *warden.Keeper
 	Whole    interface{ Usage() (cgroup.Usage, error) }
 	Ceiling  interface{ Kill(context.Context) error }
 }
@@ -60,6 +62,7 @@ type Fence interface {
 type Runtime interface {
 	Start(context.Context, snapshot.Root, sandbox.Options) (Life, error)
 	Alone(context.Context) (_ context.Context, done func(), err error)
+	CaptureRemains(ctx context.Context, layer *os.File, note []byte) (*sandbox.Capture, error)
 	CheckReadable(context.Context, snapshot.Root) error
 	Class() string
 	CloseEgress(bool)

@@ -34,9 +34,11 @@ func (s *Sandbox) Lost(why string) error {
 	} else if state == "" {
 		state = "its last pause"
 	}
+	salvage, offer := s.salvageOffer()
 	return (&api.Failure{
 		Kind:    api.SandboxLost,
-		Message: "sandbox " + s.ID + " is lost: " + why + "; resume returns it to " + state,
+		Message: "sandbox " + s.ID + " is lost: " + why + "; resume returns it to " + state + offer,
+		Salvage: salvage,
 		Saved:   s.Saved,
 	}).Err()
 }

@@ -57,6 +57,12 @@ func (s *Sandbox) launch(ctx context.Context, image *process.Image, options proc
 			err = api.Errorf(api.Unavailable, "its restore made no progress for %v: %v", s.rt.silence, err)
 		}
 	}()
+	s.will.withdraw()
+	defer func() {
+		if err == nil {
+			s.bequeathFiles()
+		}
+	}()
 	root, err := s.disk.Mount()
 	if err != nil {
 		return err

@@ -119,6 +119,8 @@ type Sandbox struct {
 	alarm         *time.Timer // wakes it when parked
 	wakeBytes     uint64
 	cpuMicros     uint64 // of earlier runs
+
+	will will
 }
 
 // Warnings says what the pause that the sandbox was started from could not keep as it was.
@@ -309,7 +311,7 @@ func (s *Sandbox) free() {
 	s.stalls.Close()
 	closeFile(s.root)
 	closeFile(s.users)
-	if d != nil {
+	if s.will.withdraw(); d != nil {
 		if err := d.Close(); err != nil {
 			slog.Error("cannot free a sandbox's disk", "err", err)
 		}

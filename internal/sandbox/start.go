@@ -33,6 +33,8 @@ type Options struct {
 	FromImage bool
 	// Displaced is for how long it has been paused with no client having asked for that.
 	Displaced time.Duration
+	// Bequeath, if set, is given what CaptureRemains needs.
+	Bequeath Bequeath
 
 	// BeforeRunning, if set, is called once all is ready for its programs to run. An error fails the start.
 	// Its clocks may be running by then, so it must take far less than stall.Tolerated.
@@ -106,6 +108,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	for _, blob := range manifest.Memory {
 		s.inheritedMemory += blob.DataBytes()
 	}
+	s.will = newWill(root, opts)
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.stuck, s.getStuck = context.WithCancel(context.Background())
 	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda

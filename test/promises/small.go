@@ -38,7 +38,7 @@ var small = []scene{
 	{"small: a crash", true, func(s *stage, rng *rand.Rand, h *rig.Node) {
 		part := pick(rng, "daemon", "lazyfs")
 		for sdk, c := range s.costOf(h.Name, func() { s.fault("part killed", h, lossy, killPart(h, part), sleep(1)) }) {
-			s.expect("P96", sdk+": sandboxes lost, and whether that took a term to be known", fmt.Sprint(rolloutsEach, false), fmt.Sprint(c.Lost, c.Wait >= 5))
+			s.expect("P96", sdk+": sandboxes salvaged, and whether their loss took a term to be known", fmt.Sprint(rolloutsEach, false), fmt.Sprint(c.Salvaged, c.Wait >= 5))
 		}
 	}},
 }
@@ -47,9 +47,9 @@ const rolloutsEach = 6
 
 // A cost is what one SDK's rollouts met. Wait is their longest call, in seconds.
 type cost struct {
-	Interrupted, Lost, Steps int
-	Wrong                    []string
-	Wait                     float64
+	Interrupted, Lost, Salvaged, Steps int
+	Wrong                              []string
+	Wait                               float64
 }
 
 // costOf runs rollouts on a host, or on any, through a fault.
@@ -70,6 +70,8 @@ func (s *stage) goRollouts(host string) (end func() cost) {
 	ctx := context.Background()
 	var c cost
 	var mu sync.Mutex
+	salvaged := map[*client.Sandbox]int{} // by the step that it may have taken
+	var boxes []*client.Sandbox
 	var over atomic.Bool
 	var all sync.WaitGroup
 	step := func(box *client.Sandbox, n int) (goesOn bool) {
@@ -82,7 +84,9 @@ func (s *stage) goRollouts(host string) (end func() cost) {
 		case api.KindOf(err) == api.Interrupted:
 			c.Interrupted++
 		case api.KindOf(err) == api.SandboxLost:
-			c.Lost++
+			if c.Lost++; api.FailureOf(err).Salvage != nil {
+				salvaged[box] = n
+			}
 			return false
 		case err != nil || string(res.Stdout) != fmt.Sprintln(n):
 			c.Wrong = append(c.Wrong, fmt.Sprintf("step %d gave %v, %v", n, res, err))
@@ -97,15 +101,28 @@ func (s *stage) goRollouts(host string) (end func() cost) {
 		must(err)
 		_, err = box.Run(ctx, "while sleep 1; do :; done >&- 2>&- &")
 		must(err)
+		boxes = append(boxes, box)
 		all.Go(func() {
 			for n, last := 1, false; step(box, n) && !last; n++ {
 				last = over.Load()
 				sleep(0.3)()
 			}
-			must(box.Destroy(ctx))
 		})
 	}
-	return func() cost { over.Store(true); all.Wait(); return c }
+	return func() cost {
+		over.Store(true)
+		all.Wait()
+		for box, n := range salvaged {
+			_, err := s.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, Salvaged: true, Queue: time.Minute})
+			if steps, _ := box.Read(ctx, "/steps"); err != nil || len(steps) != n && len(steps) != n-1 {
+				c.Wrong = append(c.Wrong, fmt.Sprintf("of %d steps, %d were salvaged: %v", n, len(steps), err))
+			}
+			c.Salvaged++
+		}
+		_, err := s.Destroy(ctx, client.Batch{Sandboxes: boxes})
+		must(err)
+		return c
+	}
 }
 
 func (s *stage) pythonRollouts(host string) (end func() cost) {

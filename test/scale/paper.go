@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -163,3 +164,7 @@ type paperCgroup struct{}
 
 func (paperCgroup) Usage() (cgroup.Usage, error) { return cgroup.Usage{}, nil }
 func (paperCgroup) Kill(context.Context) error   { return nil }
+
+func (*paperRuntime) CaptureRemains(context.Context, *os.File, []byte) (*sandbox.Capture, error) {
+	return nil, os.ErrNotExist
+}

@@ -32,16 +32,17 @@ type Daemon struct {
 
 // InheritDaemon takes over what the warden handed to this process.
 func InheritDaemon() (*Daemon, error) {
-	files := inherit(5)
+	files := inherit(4)
 	defer files[3].Close()
 	defer files[2].Close()
-	d := &Daemon{Control: files[0], Keeper: &Keeper{}, Lineage: Lineage{files[4]}}
-	var errs [6]error
+	d := &Daemon{Control: files[0], Keeper: &Keeper{}}
+	var errs [7]error
 	d.Ceiling, errs[0] = cgroup.Open(os.Getenv(ceilingVariable))
 	d.Whole, errs[1] = cgroup.Open(os.Getenv(wholeVariable))
 	d.Services, errs[4] = cgroup.Open(os.Getenv(servicesVariable))
 	d.Listener, errs[2] = net.FileListener(files[2])
 	d.Keeper.warden, errs[5] = unixConn(files[3])
+	d.Lineage, errs[6] = inheritLineage(firstInherited + len(files))
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, fmt.Errorf("only `forkyard host` can start a daemon: %w", err)
 	}
@@ -57,8 +58,12 @@ func InheritFiles(n int) (control *os.File, devices []*os.File) {
 
 func inherit(n int) (files []*os.File) {
 	for fd := firstInherited; fd < firstInherited+n; fd++ {
-		unix.CloseOnExec(fd)
-		files = append(files, os.NewFile(uintptr(fd), "inherited"))
+		files = append(files, inheritOne(fd))
 	}
 	return files
+}
+
+func inheritOne(fd int) *os.File {
+	unix.CloseOnExec(fd)
+	return os.NewFile(uintptr(fd), "inherited")
 }

@@ -2,6 +2,9 @@ package warden
 
 import (
 	"bytes"
+	"encoding/json"
+	"io"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -9,20 +12,51 @@ import (
 
 // A Lineage tells each daemon of one warden which incarnation came before it. A warden starts a daemon only once every process
 // of the last is gone, so the new one may retire the old at once. It is in memory, and so is never another machine's or an earlier boot's.
-type Lineage struct{ file *os.File }
+type Lineage struct {
+	// Bequests are those of the last daemon.
+	Bequests []Bequest
+	// file has the incarnation in lineageBytes, and then the bequests' notes.
+	file *os.File
+}
 
 const lineageBytes = 64
 
-func newLineage() (*os.File, error) {
+func newLineage() (*Lineage, error) {
 	fd, err := unix.MemfdCreate("lineage", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	return os.NewFile(uintptr(fd), "lineage"), nil
+	return &Lineage{file: os.NewFile(uintptr(fd), "lineage")}, nil
+}
+
+// handOver returns the files that a daemon inherits for inheritLineage.
+func (l *Lineage) handOver() ([]*os.File, error) {
+	files := []*os.File{l.file}
+	for _, b := range l.Bequests {
+		files = append(files, b.File)
+	}
+	return files, json.NewEncoder(io.NewOffsetWriter(l.file, lineageBytes)).Encode(l.Bequests)
+}
+
+// dropBequests makes sure that only one daemon gets them, in case they are why it crashes.
+func (l *Lineage) dropBequests() {
+	for _, b := range l.Bequests {
+		_ = b.File.Close() // it is only kept alive
+	}
+	l.Bequests = nil
+}
+
+func inheritLineage(fd int) (l Lineage, err error) {
+	l.file = inheritOne(fd)
+	err = json.NewDecoder(io.NewSectionReader(l.file, lineageBytes, math.MaxInt32)).Decode(&l.Bequests)
+	for i := range l.Bequests {
+		l.Bequests[i].File = inheritOne(fd + 1 + i)
+	}
+	return l, err
 }
 
 // Succeed records this daemon's incarnation, and returns the last that was recorded, or "". The zero Lineage has none.
-func (l Lineage) Succeed(incarnation string) (last string) {
+func (l *Lineage) Succeed(incarnation string) (last string) {
 	var old, next [lineageBytes]byte
 	copy(next[:], incarnation)
 	_, _ = l.file.ReadAt(old[:], 0)   // at first it is empty

@@ -10,8 +10,8 @@
 //     are killed before the mount is aborted, and never see an error from it.
 //   - The warden holds every userfaultfd, so a crash of the daemon makes programs
 //     wait too. They are killed before those are closed, and never read a stale page.
-//   - When either child dies or is wedged, nothing of that life is kept: the next
-//     daemon is a new incarnation, and its sandboxes' clients are told of the loss.
+//   - When either child dies or is wedged, nothing of that life is kept but its bequests: the
+//     next daemon is a new incarnation, and its sandboxes' clients are told of the loss.
 package warden
 
 import (
@@ -82,7 +82,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	defer lineage.Close()
+	defer lineage.file.Close()
+	defer lineage.dropBequests()
 	for {
 		started := time.Now()
 		err := live(ctx, config, own, name, lineage)
@@ -129,7 +130,7 @@ func lockDir(dir string) (*os.File, error) {
 func MountDir(dir string) string { return filepath.Join(dir, "mnt") }
 
 // live runs one incarnation, from nothing to nothing.
-func live(ctx context.Context, config Config, own *cgroup.Group, name string, lineage *os.File) (err error) {
+func live(ctx context.Context, config Config, own *cgroup.Group, name string, lineage *Lineage) (err error) {
 	groups, err := replaceGroups(own, name, config)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSetUp, err)
@@ -154,7 +155,7 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 	if err != nil {
 		return errors.Join(err, lazyfs.Unmount(MountDir(config.Dir), devices))
 	}
-	defer descriptors.close() // after the kill that follows
+	defer func() { lineage.dropBequests(); lineage.Bequests = descriptors.close() }() // after the kill that follows
 	defer func() {
 		// All at once: a daemon that saw its sandboxes die would report them lost while
 		// the rest of this life was still there. A task waiting for FUSE outlives SIGKILL
@@ -180,8 +181,12 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 	if err != nil {
 		return err
 	}
-	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, []*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper, lineage})
+	inheritance, err := lineage.handOver()
 	if err != nil {
+		return err
+	}
+	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, append([]*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper}, inheritance...))
+	if lineage.dropBequests(); err != nil {
 		return err
 	}
 	go func() { otherEnded <- enforce(fence, groups.sandboxes, max(config.WedgedAfter, 2*PulseInterval)) }()

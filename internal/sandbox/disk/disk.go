@@ -259,6 +259,9 @@ func (d *Disk) Err() error {
 	if d.upper.broken() {
 		return fmt.Errorf("%w: %w", ErrDamaged, unix.EROFS)
 	}
+	if d.isRemains() {
+		return d.remainsErr()
+	}
 	root, err := unix.Openat(d.overlay, ".", unix.O_RDONLY|dirFlags, 0)
 	if err != nil {
 		return err

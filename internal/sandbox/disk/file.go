@@ -37,7 +37,7 @@ type origin func(e *snapshot.Entry, m marks) (snapshot.Blob, error)
 func (c *capture) scanFile(f *frame, name string, st *unix.Stat_t, old *fileState) (*fileState, error) {
 	return c.once(st, old, func(old *fileState) (*fileState, error) {
 		return c.readFile(f.upper, name, st, old, func(e *snapshot.Entry, m marks) (snapshot.Blob, error) {
-			if m.copied {
+			if m.copied && !c.isRemains() {
 				merged, err := f.merged()
 				if err != nil {
 					return snapshot.Blob{}, err

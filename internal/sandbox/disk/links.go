@@ -87,6 +87,9 @@ func (c *capture) scanIndex() error {
 	if err != nil || len(files) == 0 {
 		return err
 	}
+	if c.isRemains() {
+		return refuseIndexed(files)
+	}
 	if c.next.linked = c.last.linked; c.next.linked == nil {
 		c.next.linked = make(map[uint64]*linkedTo)
 		before := c.metadata.Load()
@@ -109,7 +112,7 @@ func (c *capture) scanIndex() error {
 	var group sync.WaitGroup
 	var mu sync.Mutex
 	for _, file := range files {
-		if strings.HasPrefix(file.name, "#") { // a temporary file
+		if isTemporary(file) {
 			continue
 		}
 		c.spawn(&group, func() error {
@@ -130,6 +133,8 @@ func (c *capture) scanIndex() error {
 	c.reindexed = !maps.Equal(c.next.indexed, c.last.indexed)
 	return err
 }
+
+func isTemporary(indexed child) bool { return strings.HasPrefix(indexed.name, "#") }
 
 // scanIndexed captures one file of the index, and returns its number in the
 // tree. The state is nil if the file has no name left.

@@ -7,7 +7,7 @@ import time
 
 from forkyard import AsyncClient, ForkyardError, Interrupted, SandboxLost
 
-cost = {"Interrupted": 0, "Lost": 0, "Wrong": [], "Steps": 0, "Wait": 0.0}
+cost = {"Interrupted": 0, "Lost": 0, "Salvaged": 0, "Wrong": [], "Steps": 0, "Wait": 0.0}
 
 
 async def step(box, over):
@@ -20,9 +20,9 @@ async def step(box, over):
             cost["Steps"] += 1
         except Interrupted:
             cost["Interrupted"] += 1
-        except SandboxLost:
+        except SandboxLost as error:
             cost["Lost"] += 1
-            return
+            return n if error.salvaged else None
         except ForkyardError as error:
             cost["Wrong"].append(repr(error))
             return
@@ -41,7 +41,12 @@ async def main(count, host):
         stepping = asyncio.gather(*(step(box, over) for box in boxes))
         await asyncio.to_thread(sys.stdin.read)
         over.set()
-        await stepping
+        for box, n in zip(boxes, await stepping):
+            if n:
+                await box.resume(salvaged=True, queue=60)
+                if (steps := len(await box.read("/steps"))) not in (n - 1, n):
+                    cost["Wrong"].append(f"of {n} steps, {steps} were salvaged")
+                cost["Salvaged"] += 1
         await yard.destroy([box.id for box in boxes])
     print(json.dumps(cost))
 

@@ -156,6 +156,7 @@ def failure(message: Message) -> errors.ForkyardError:
         retry_after=float(message.get("retryAfter", "0s")[:-1]),
         saved=decode(Saved, message["saved"]) if "saved" in message else None,
     )
+    error.salvaged = "salvage" in message
     error._exit = message.get("exit")
     error._on_hold = message.get("onHold", False)
     error._own = message.get("own", False)

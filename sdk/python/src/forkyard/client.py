@@ -174,6 +174,8 @@ class AsyncClient(Uncopied):
         avoid: Iterable[str] = (),
         # Off by default: BatchRequest.or_files_only in api/yard.proto says why.
         or_files_only: bool = False,
+        # Off by default: BatchRequest.salvaged in api/yard.proto says why.
+        salvaged: bool = False,
         queue: float | None = None,
         on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
@@ -184,9 +186,11 @@ class AsyncClient(Uncopied):
         Failures are as in `pause`. Whatever a pause could not keep as it was is reported as a `RuntimeWarning`.
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
         With `or_files_only`, one whose processes cannot be restored goes on with its files alone, and a warning.
+        With `salvaged`, a lost one gets its files as they were when its host crashed, and no processes.
         """
         where = present(host=host, orElsewhere=or_elsewhere, avoid=list(avoid), queue=duration(queue))
-        return await self._batch("Resume", ids, labels, on_progress, where | present(orFilesOnly=or_files_only))
+        what = present(orFilesOnly=or_files_only, salvaged=salvaged or None)
+        return await self._batch("Resume", ids, labels, on_progress, where | what)
 
     async def destroy(
         self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None

@@ -16,6 +16,8 @@ class ForkyardError(Exception):
         self.retry_after = retry_after
         #: With SandboxLost, the acknowledged state that `resume` returns to.
         self.saved = saved
+        #: With SandboxLost, whether its host has kept its files for `resume(salvaged=True)`.
+        self.salvaged = False
         #: From a call on many sandboxes, each one that failed, by id. The others are done.
         self.failures: dict[str, ForkyardError] = {}
         #: Those that are done.

@@ -265,13 +265,21 @@ class AsyncSandbox(Uncopied):
         await self._client.pause(ids=[self.id], hold=hold, deadline=deadline)
 
     # `or_files_only` is off by default: BatchRequest.or_files_only in api/yard.proto says why.
-    async def resume(self, *, host: str | None = None, queue: float | None = None, or_files_only: bool = False) -> None:
+    async def resume(
+        self,
+        *,
+        host: str | None = None,
+        queue: float | None = None,
+        or_files_only: bool = False,
+        salvaged: bool = False,
+    ) -> None:
         """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be.
 
         Whatever the pause could not keep as it was is reported as a `RuntimeWarning`. So is the loss of its
-        processes, which `or_files_only` accepts if they cannot be restored.
+        processes, which `or_files_only` accepts if they cannot be restored. With `salvaged`, a lost one gets its
+        files as they were when its host crashed, and no processes.
         """
-        await self._client.resume(ids=[self.id], host=host, queue=queue, or_files_only=or_files_only)
+        await self._client.resume(ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged)
 
     async def park(self) -> None:
         """Moves its memory to its host's disk until the next call. That is not a save."""

@@ -1,13 +1,15 @@
 """Faults that destroy nothing, and so must cost no rollout."""
 
 import contextlib
+import os
+import signal
 import socket
 import threading
 from pathlib import Path
 
 import pytest
 
-from forkyard import Invalid, Unavailable
+from forkyard import Invalid, SandboxLost, Unavailable
 
 from .rig import background, control, expect, stopped, until, verdict
 
@@ -96,3 +98,65 @@ def test_a_pause_with_a_deadline_says_what_it_has_saved(cluster):
     with stopped(cluster.pid("gateway")), pytest.raises(Unavailable) as raised:
         far.pause(deadline=0.5)
     assert list(raised.value.failures) == [far.id]
+
+
+BEFORE = """mkdir -p /w/{dir/sub,gone,hidden}; cd /w
+for f in kept edited renamed moded removed dir/sub/f gone/f hidden/f
+do echo $f >$f; done; head -c 3M /dev/urandom >large"""
+AFTER = """cd /w; echo more >>edited; mv renamed dir/moved; chmod 600 moded; rm -r removed gone hidden; mkdir hidden
+mv dir/sub sub; echo new >new; ln new twin; ln -s new link; echo x | dd of=large bs=1 seek=2000000 conv=notrunc"""
+DESCRIBE = """cd /w; find . -type d | sort; find . ! -type d -printf '%p %y %m %n %s %T@ %l\\n' | sort
+find . -type f | sort | xargs sha1sum"""
+
+
+@pytest.mark.parametrize("part", ["daemon", "lazyfs"])
+def test_files_can_be_had_as_they_were_after_a_crash(cluster, part):
+    yard = cluster.start(memory="1GiB")
+    with yard.create("base") as parent:
+        control(parent.exec(BEFORE + "; echo old >/linked; ln /linked /too").exit_code, 0)
+        task = parent.snapshot()
+    taken, plain, linked, parked = boxes = task.fork(4)
+    saved = plain.exec(DESCRIBE).stdout
+    for box in boxes:
+        control(box.exec(AFTER).exit_code, 0)
+    linked.exec("echo new >>/linked")
+    want = {box: box.exec(DESCRIBE).stdout for box in (taken, parked)}
+    control(cluster.cli("park", parked.id).returncode, 0)
+
+    os.kill(cluster.part("host0", part), signal.SIGKILL)
+    for box in boxes:
+        with pytest.raises(SandboxLost) as raised:
+            box.exec("sleep 60")
+        assert raised.value.saved.snapshot == task.id
+        assert raised.value.salvaged or box is linked, cluster.log("host0")
+    with pytest.raises(Invalid, match="several names"):
+        linked.resume(salvaged=True)
+    for box in plain, linked:
+        box.resume()
+        assert box.exec(DESCRIBE).stdout == saved
+    task.delete()
+    yard.gc()
+    for box, files in want.items():
+        with pytest.warns(RuntimeWarning, match="no processes"):
+            box.resume(salvaged=True)
+        assert (box.exec(DESCRIBE).stdout, box.generation) == (files, 2)
+    assert cluster.cli("fsck").returncode == 0
+
+
+def test_a_first_write_that_a_crash_cuts_short_leaves_no_torn_file(cluster):
+    yard = cluster.start(memory="1GiB")
+    with yard.create("base") as parent:
+        make = "mkdir /w; for i in $(seq 8); do head -c 8M /dev/urandom >/w/$i; done"
+        describe = "for f in /w/*; do head -c 8M $f | sha1sum; done"
+        want = parent.exec(f"{make}; {describe}").stdout
+        (box,) = parent.snapshot().fork(1)
+    yard.evict()
+    lazyfs = cluster.part("host0", "lazyfs")
+    box.exec("for f in /w/*; do chmod 600 $f; echo >>$f; touch /begun; done >&- 2>&- & until [ -e /begun ]; do :; done")
+    os.kill(lazyfs, signal.SIGKILL)
+    with pytest.raises(SandboxLost):
+        box.exec("sleep 60")
+    with pytest.warns(RuntimeWarning):
+        box.resume(salvaged=True)
+    print(box.exec("ls -l /w").stdout)
+    assert box.exec(describe).stdout == want

@@ -1,0 +1,201 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// The warden keeps each sandbox's files through a crash. The next daemon records those sandboxes as lost, and then saves
+// their files apart from their last saves, for a resume that asks for them. See journal/salvage-after-a-crash.md.
+
+const (
+	salvagesAtOnce = 4
+	// salvagePatience is how long the files may take up the host's disk.
+	salvagePatience = 10 * time.Minute
+)
+
+// A bequest names the run of a sandbox that some files are from.
+type bequest struct {
+	ID                string
+	Epoch, Generation uint64
+	Remains           json.RawMessage
+
+	layer *os.File
+}
+
+func (b bequest) isOf(record *ledger.Sandbox) bool {
+	return record != nil && !record.Paused() && !record.Destroyed && record.Epoch == b.Epoch && record.Generation == b.Generation
+}
+
+// bequeathing is startOptions for a sandbox whose files are to outlive a crash.
+func (h *Host) bequeathing(record *ledger.Sandbox) sandbox.Options {
+	options, b := startOptions(record), bequest{ID: record.ID, Epoch: record.Epoch, Generation: record.Generation}
+	if h.ledger.Level() >= level.Two {
+		options.Bequeath = func(fd int, remains []byte) (func(), error) {
+			b.Remains = remains
+			note, err := json.Marshal(b)
+			if err != nil {
+				return nil, err
+			}
+			return h.given.Keeper.Bequeath(fd, note)
+		}
+	}
+	return options
+}
+
+func (h *Host) inherit() {
+	bequests, err := h.succeed(h.life)
+	if err != nil {
+		slog.Warn("cannot retire the last incarnation; a janitor will fence it", "error", err)
+	}
+	h.salvageAll(bequests)
+	for _, left := range h.given.Lineage.Bequests {
+		_ = left.File.Close() // most are closed already
+	}
+}
+
+// succeed retires the last incarnation of this warden, if there is one. It returns the files to salvage.
+func (h *Host) succeed(ctx context.Context) (worthSaving []bequest, err error) {
+	last := ledger.IncarnationID(h.given.Lineage.Succeed(string(h.self.ID)))
+	if last == "" {
+		return nil, nil
+	}
+	bequests, ids := make([]bequest, len(h.given.Lineage.Bequests)), make([]string, len(h.given.Lineage.Bequests))
+	for i, left := range h.given.Lineage.Bequests {
+		if err := json.Unmarshal(left.Note, &bequests[i]); err != nil {
+			return nil, err
+		}
+		bequests[i].layer, ids[i] = left.File, bequests[i].ID
+	}
+	records, err := h.ledger.GetSandboxes(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	// In its name and before it retires, so that nobody hears of a loss and not of its salvage.
+	var commits, again []ledger.Commit
+	for i, record := range records {
+		if !bequests[i].isOf(record) || record.Incarnation != last || record.Failed != nil {
+			go bequests[i].layer.Close()
+			continue
+		}
+		record.Failed = &api.Failure{Kind: api.SandboxLost, Message: "its host has started afresh"}
+		record.NoteSalvage(&api.Salvage{By: string(h.self.ID)}, snapshot.Root{})
+		commits = append(commits, ledger.Commit{By: &ledger.Incarnation{ID: last}, Put: []ledger.Record{record}})
+		worthSaving = append(worthSaving, bequests[i])
+	}
+	for i, err := range h.ledger.CommitEach(ctx, commits) {
+		if errors.Is(err, ledger.ErrDead) {
+			again = append(again, ledger.Commit{By: h.self, Put: commits[i].Put})
+		}
+	}
+	if err := h.ledger.Retire(ctx, last); err != nil {
+		return nil, err
+	}
+	h.ledger.CommitEach(ctx, again) // salvage passes over those that have failed
+	return worthSaving, nil
+}
+
+func (h *Host) salvageAll(bequests []bequest) {
+	ctx, cancel := context.WithTimeout(h.life, salvagePatience)
+	defer cancel()
+	var all errgroup.Group
+	all.SetLimit(salvagesAtOnce)
+	for _, b := range bequests {
+		all.Go(func() error {
+			defer b.layer.Close()
+			if err := panics.Catch(func() error { return h.salvage(ctx, b) }); err != nil && !errors.Is(err, errMoved) {
+				slog.Warn("a sandbox's files were not salvaged", "sandbox", b.ID, "error", err)
+				return h.endSalvage(b, &api.Salvage{Failure: failureOf(err).Message}, snapshot.Root{}, pack.UploadID{})
+			}
+			return nil
+		})
+	}
+	_ = all.Wait() // a salvage that stays open ends with this incarnation
+}
+
+// awaitingSalvage returns b's record, or errMoved if that has been resumed or destroyed.
+func (h *Host) awaitingSalvage(ctx context.Context, b bequest) (*ledger.Sandbox, error) {
+	records, err := h.ledger.GetSandboxes(ctx, []string{b.ID})
+	if err != nil || !b.isOf(records[0]) || records[0].Failed.GetSalvage().GetBy() != string(h.self.ID) {
+		return nil, cmp.Or(err, errMoved)
+	}
+	return records[0], nil
+}
+
+func (h *Host) salvage(ctx context.Context, b bequest) error {
+	record, err := h.awaitingSalvage(ctx, b)
+	if err = cmp.Or(err, h.snapshotRefusal()); err != nil {
+		return err
+	}
+	capture, err := h.runtime.CaptureRemains(ctx, b.layer, b.Remains)
+	if err != nil {
+		return err
+	}
+	defer capture.Release()
+	if h.self.NeedsReservations() || h.reservedAsOf.Load() == nil {
+		if err := h.awaitReserved(ctx); err != nil {
+			return err
+		}
+	}
+	up, err := h.saves.Resume(ctx, b.ID)
+	if err != nil {
+		return err
+	}
+	defer up.Close()
+	saved, err := up.Add(ctx, capture.Root, record.Root)
+	if err == nil {
+		err = up.Flush(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return h.endSalvage(b, &api.Salvage{}, saved.Root, up.ID())
+}
+
+func (h *Host) endSalvage(b bequest, salvage *api.Salvage, root snapshot.Root, upload pack.UploadID) error {
+	for {
+		record, err := h.awaitingSalvage(h.life, b)
+		if err != nil {
+			return err
+		}
+		record.NoteSalvage(salvage, root)
+		if err := h.commit(ledger.Commit{Upload: upload, Put: []ledger.Record{record}}); !errors.Is(err, ledger.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// takeSalvaged makes the salvaged files the saved state of a lost sandbox that is about to be claimed.
+func (h *Host) takeSalvaged(ctx context.Context, next *ledger.Sandbox) error {
+	salvage := next.Failed.GetSalvage()
+	if by := salvage.GetBy(); by != "" {
+		if host, err := h.ledger.GetMember(ctx, ledger.IncarnationID(by)); err != nil || host.State != ledger.Fenced {
+			return cmp.Or(err, api.Errorf(api.Unavailable, "its files are still being salvaged"))
+		}
+	}
+	if len(salvage.GetRoot()) == 0 {
+		return api.Errorf(api.Invalid, "none of its files were salvaged, as %s; resume it without `salvaged`", cmp.Or(salvage.GetFailure(), "its host did not keep them"))
+	}
+	root, err := next.Salvaged()
+	if err == nil {
+		setSaved(next, "", root, cpuclass.WithLevel("", level.Two))
+		next.Saved.FilesOnly = true
+	}
+	return err
+}

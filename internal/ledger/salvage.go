@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// The files that are salvaged after a crash belong to the lost sandbox's record: Failed has their root, and Running holds
+// their packs. So they go when it is resumed or destroyed, and nobody has to delete them.
+
+// NoteSalvage sets how the salvage of a sandbox that has Failed stands. root is zero unless it has succeeded.
+func (s *Sandbox) NoteSalvage(salvage *api.Salvage, root snapshot.Root) {
+	s.Failed = proto.CloneOf(s.Failed)
+	if s.Failed.Salvage = salvage; salvage.By == "" { // until then it needs what the sandbox ran on
+		s.Running = root.Packs
+	}
+	if !root.IsZero() {
+		salvage.Digest, salvage.Root = root.Digest().String(), mustMarshal(encodeRoot(root))
+	}
+}
+
+// Salvaged returns the root that NoteSalvage was given.
+func (s *Sandbox) Salvaged() (snapshot.Root, error) {
+	var m recordpb.Root
+	p := kv.Pair{Key: s.key(), Value: s.Failed.GetSalvage().GetRoot(), Rev: 1}
+	if err := unmarshal(p, &m); err != nil {
+		return snapshot.Root{}, err
+	}
+	return decodeRoot(p, &m)
+}
+
+// salvageOffer is what a loss says of the salvage, as a field and in words.
+func (s *Sandbox) salvageOffer() (*api.Salvage, string) {
+	salvage := s.Failed.GetSalvage()
+	if salvage == nil || salvage.Failure != "" {
+		return nil, ""
+	}
+	return &api.Salvage{Digest: salvage.Digest}, ", or with `salvaged` gives it its files as they were"
+}

@@ -1,0 +1,104 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// A Bequeath has a descriptor and a note outlive a crash of this process, until revoke. It does not keep fd itself.
+type Bequeath func(fd int, note []byte) (revoke func(), err error)
+
+// remains is the note that goes with a sandbox's upper layer.
+type remains struct {
+	Manifest pack.Ref
+	Limit    int64
+	Disk     disk.Remains
+}
+
+// A will leaves a sandbox's files to the next daemon. Whoever launches or frees the sandbox may use it.
+type will struct {
+	bequeath Bequeath
+	manifest pack.Ref
+	revoke   func()
+}
+
+func newWill(root snapshot.Root, opts Options) will {
+	if opts.trial || slices.ContainsFunc(root.Packs, pack.ID.IsScratch) { // which a crash would not leave
+		return will{}
+	}
+	return will{bequeath: opts.Bequeath, manifest: root.Manifest}
+}
+
+// withdraw comes before the disk holds anything but what the programs have put there, as it does during a restore.
+func (w *will) withdraw() {
+	if w.revoke != nil {
+		w.revoke()
+		w.revoke = nil
+	}
+}
+
+func (s *Sandbox) bequeathFiles() {
+	if s.will.bequeath == nil {
+		return
+	}
+	fd, layer, err := s.disk.Remains()
+	if err == nil {
+		defer unix.Close(fd)
+		note, _ := json.Marshal(remains{s.will.manifest, diskBytes(s.limits), layer}) // it has only numbers and text
+		s.will.revoke, err = s.will.bequeath(fd, note)
+	}
+	if err != nil {
+		slog.Warn("a crash would leave nothing of a sandbox's files", "sandbox", s.id, "error", err)
+	}
+}
+
+// CaptureRemains makes a snapshot with no processes of what a sandbox of an earlier daemon has bequeathed.
+func (rt *Runtime) CaptureRemains(ctx context.Context, layer *os.File, note []byte) (*Capture, error) {
+	var r remains
+	if err := json.Unmarshal(note, &r); err != nil {
+		return nil, err
+	}
+	began, done, err := rt.open(ctx, snapshot.Root{Manifest: r.Manifest})
+	defer done()
+	if err != nil {
+		return nil, err
+	}
+	was, err := decodeState(began.State)
+	if err != nil {
+		return nil, err
+	}
+	sink := rt.cfg.Scratch.NewWriter()
+	defer sink.Close() // a failed write has failed its Add too
+	ctx, account := rt.budget.Open(ctx)
+	tree, used, err := rt.disks.CaptureRemains(ctx, int(layer.Fd()), r.Disk, began.Files, sink, rt.cfg.AdmitCapture)
+	if short := account.Close(); err != nil {
+		return nil, cmp.Or(short, err)
+	}
+	level := rt.levelFor(was)
+	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
+		Version: uint32(level), MonotonicNs: was.MonotonicNs, BoottimeNs: was.BoottimeNs, LeftImageUnixNs: was.LeftImageUnixNs,
+		Disk: was.Disk.under(r.Limit, began.Files).after(used, tree), Warnings: []string{"it has its files as they were at its host's crash, and no processes"},
+	})
+	if err != nil {
+		return nil, err
+	}
+	root, err := snapshot.Write(ctx, sink, &snapshot.Manifest{Files: tree, State: state})
+	if err != nil {
+		return nil, err
+	}
+	rt.cfg.Scratch.Hold(root.Packs)
+	return &Capture{Root: root, Needs: cpuclass.WithLevel("", level), release: sync.OnceFunc(func() { rt.cfg.Scratch.Release(root.Packs) })}, nil
+}
