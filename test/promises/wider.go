@@ -46,7 +46,7 @@ var wider = []scene{
 	}},
 	{"programs through a fence and a drain", true, func(s *stage, rng *rand.Rand, h *rig.Node) {
 		t := s.begin(blockedWrite, "")
-		together(func() { s.job(rng) }, func() { s.download("") }, func() { sleep(1.5)(); s.noEtcd(sleep(20)) })
+		together(func() { s.job(rng) }, func() { s.download("") }, func() { sleep(1.5)(); s.noStore(func() { s.noEtcd(sleep(20)) }) })
 		t.next()
 		t.end()
 		s.settle()
