@@ -42,6 +42,14 @@ A file would also cover a killed warden, but may be another machine's or an earl
 `test/model/terms.pml` holds in 479,519 states, and fails with each of ten planted bugs. The simulation has hosts that extend through a caching proxy, one that is cut from
 etcd alone, and four more plants.
 
+| On four cores of a busy machine, one run each | Before | After |
+|---|---|---|
+| etcd stopped, two hosts, 8 rollouts with a timer each | `Interrupted` after 6 s | After 600 s, none of 9,117 commands; the longest took 0.94 s |
+| From a crash of the daemon, and of lazyfs, to `SandboxLost`; one sandbox | 13 s | 0.83 and 0.72 s; 2.7 s with the cores several times overloaded |
+| From a suspicion to the fence, on Ceph | 6.7 s, by design | 6.8, 6.8 and 7.2 s |
+
+A start that overlaps its witness came in at the same time, and went round the wait after a restore. `TestNothingResumesAfterARestoreUntilEarlierHostsAreWaitedOut` now holds that.
+
 ## What it costs
 - No host is fenced while no janitor can write to the store. No resume could start then either, but callers now hear `Unavailable` and not `SandboxLost`.
 - Each host lists its folder every 20 s, and each janitor the marks every 5 s.
