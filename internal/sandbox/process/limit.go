@@ -187,7 +187,7 @@ func (r *restorer) countUnshared() error {
 		return err
 	})
 	// Paged memory at one address counts once even if it differs, which can hide copies that are known to be ours.
-	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.alikeCopies)*pageSize); unshared > noise {
+	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.copies.alikeCopies)*pageSize); unshared > noise {
 		r.sandbox.unshared.Store(unshared)
 	}
 	return err

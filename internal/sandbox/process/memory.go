@@ -3,9 +3,7 @@ package process
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
@@ -223,7 +221,7 @@ func (r *restorer) loadMemory(p *state.Process, t *task) error {
 	if err := r.startPaging(p, t, deltas); err != nil {
 		return err
 	}
-	if err := r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l, deltas); err != nil {
+	if err := doChores(r.ctx, r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l, deltas)); err != nil {
 		return err
 	}
 	for _, a := range l.areas {
@@ -277,7 +275,7 @@ func (r *restorer) mapArea(b *tracee.Batch, memory *state.Memory, a areaLayout) 
 	case a.isPaged():
 		b.Call(unix.SYS_MMAP, a.Start, size, a.protection(), a.mapFlags(), r.passed[a.blobNumber(memory)], a.Start).Label("paged memory")
 	case a.template != nil:
-		a.takeTemplate(b)
+		a.takeTemplate(b, r.templates.Start)
 	default:
 		r.mapPlain(b, a, a.Start, size)
 	}
@@ -363,48 +361,6 @@ func pin(tid int, where pages) error {
 		}
 	}
 	return nil
-}
-
-// copyIn gives a process the pages of its blob that are copied, with their deltas.
-func (r *restorer) copyIn(pid int, blob snapshot.Blob, l *layout, deltas []pager.Delta) error {
-	given := l.fromTemplates()
-	err := r.readPages(blob, l.copied.minus(given), func(part pages, data []byte) error {
-		applyDeltas(deltas, part, data)
-		return tracee.WriteRanges(pid, part, data)
-	})
-	if err != nil {
-		return err
-	}
-	return r.readPages(blob, given, func(part pages, data []byte) error {
-		applyDeltas(deltas, part, data)
-		return writeChanged(pid, part, data)
-	})
-}
-
-// readPages passes pages of a blob to use, in several parts at once.
-func (r *restorer) readPages(blob snapshot.Blob, where pages, use func(part pages, data []byte) error) error {
-	group, ctx := errgroup.WithContext(r.ctx)
-	reader := r.options.Reader
-	if r.options.Occasion == Forking && where.bytes() <= resumeLoadBudget {
-		reader = snapshot.Retaining(reader) // each sibling would unpack the same chunks
-	}
-	group.SetLimit(8) // on a cold host each part waits for the store, and for the pages of files that it overwrites
-	for part := range where.batches(256<<10, 16) {
-		if ctx.Err() != nil {
-			return cmp.Or(group.Wait(), r.ctx.Err())
-		}
-		group.Go(func() error {
-			data, free := borrowBuffer(bufferSize)
-			defer free()
-			data = data[:part.bytes()]
-			if _, err := (snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(part.ranges())}).ReadAt(ctx, reader, data, 0); err != nil {
-				return fmt.Errorf("reading memory at %#x: %w", part[0].Start, err)
-			}
-			snapshot.NoteProgress(ctx)
-			return use(part, data)
-		})
-	}
-	return group.Wait()
 }
 
 // remember tells the sandbox what its processes were made from, for notices and for the next capture.

@@ -27,14 +27,11 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	if len(image.State) == 0 {
 		return nil, nil
 	}
-	saved, err := decode(image, ^uint64(0))
+	planned, err := planOf(image, occasion)
 	if err != nil {
 		return nil, err
 	}
-	layouts, err := planMemory(saved, occasion)
-	if err != nil {
-		return nil, err
-	}
+	saved, layouts := planned.state, planned.layouts
 	var mu sync.Mutex
 	room := guessMemory / guessPiece
 	var parts errgroup.Group
@@ -114,10 +111,10 @@ func hotPages(workingSet []snapshot.Hint, blob uint32, mapped pages) pages {
 
 // warm loads the working set, known and guessed, into the bases, all at once. The programs would fault it in a
 // piece at a time. It does not wait for the reads.
-func (r *restorer) warm(layouts map[int32]layout, guesses []snapshot.Hint) {
+func (r *restorer) warm(guesses []snapshot.Hint) {
 	hot, hints := map[uint32]pages{}, slices.Concat(r.options.WorkingSet, guesses)
 	for _, p := range r.state.Processes {
-		l, base, own := layouts[p.Pid], p.GetMemory().GetBase(), p.GetMemory().GetOwn()
+		l, base, own := r.plan.layouts[p.Pid], p.GetMemory().GetBase(), p.GetMemory().GetOwn()
 		hot[base] = hot[base].union(hotPages(hints, base, l.base))
 		hot[own] = hot[own].union(hotPages(hints, own, l.own))
 	}

@@ -68,16 +68,16 @@ type restorer struct {
 	blobs   []snapshot.Blob
 	clocks  offsets
 
-	descendants map[int32][]stubs.Descendant // see usedBy
+	plan   *plan
+	copies *copyPlan
 
-	init        tracee.Fields    // its status
-	initKernel  []tracee.Mapping // its vDSO and the like
-	limits      []uint64         // its hard limits
-	layouts     map[int32]*layout
-	deltaBytes  int64  // read so far
-	used        []span // the addresses of init and of every process
-	templates   span   // where init has those, if any
-	alikeCopies int    // the pages that are like another process's, and that templates do not share
+	init       tracee.Fields    // its status
+	initKernel []tracee.Mapping // its vDSO and the like
+	limits     []uint64         // its hard limits
+	layouts    map[int32]*layout
+	deltaBytes int64  // read so far
+	used       []span // the addresses of init and of every process
+	templates  span   // where init has those, if any
 	// passed are the descriptors that init has been given: the bases by their blobs' numbers, and some others.
 	passed  map[uint32]int
 	sources map[uint32]*pager.Source // the shared blobs, by their numbers
@@ -120,7 +120,10 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if r.clocks, err = s.readOffsets(); err != nil {
 		return nil, err
 	}
-	if r.state, err = decode(image, r.init.Uint("CapBnd", 16)); err != nil {
+	if r.plan, err = planOf(image, options.Occasion); err != nil {
+		return nil, err
+	}
+	if r.state, err = r.plan.stateFor(r.init.Uint("CapBnd", 16)); err != nil {
 		return nil, err
 	}
 	if err := checkStubs(ctx, r.state, image.Memory, options.Reader); err != nil {
@@ -131,13 +134,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	}
 	s.searched.load(r.state.Searched)
 	s.formerDevice.Store(showsFormerDevice(r.state))
-	steps, err := planTree(r.state.Processes)
-	if err != nil {
-		return nil, corrupt("%v", err)
-	}
-	if r.layouts, err = planMemory(r.state, options.Occasion); err != nil {
-		return nil, err
-	}
+	r.layouts = r.plan.layouts
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
 	}
@@ -153,7 +150,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	defer s.ownCalls.Store(false)
 	err = tracer.Do(func() error {
 		err := panics.Catch(func() (err error) {
-			external, err = r.run(tracer, steps)
+			external, err = r.run(tracer, r.plan.steps)
 			return err
 		})
 		if err != nil {
@@ -196,15 +193,11 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.prepareInit(tracer); err != nil {
 		return nil, fmt.Errorf("init: %w", err)
 	}
-	planned := map[int32]layout{} // copyShortSegments changes them meanwhile
-	for pid, l := range r.layouts {
-		planned[pid] = *l
-	}
 	warmed := make(chan struct{})
 	go func() {
 		defer close(warmed)
 		if r.options.Fetched != nil {
-			r.warm(planned, r.options.Fetched())
+			r.warm(r.options.Fetched())
 		}
 	}()
 	init := r.tasks[initPID]
@@ -213,7 +206,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.files.Begin(init.forFiles()); err != nil {
 		return nil, err
 	}
-	if err := r.copyShortSegments(); err != nil {
+	if err := r.planCopies(init.scratch.Addr); err != nil {
 		return nil, err
 	}
 	if most := r.mostUnshared(); most > 0 && r.options.Unsharing != nil {
@@ -358,11 +351,7 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	for _, m := range mappings {
 		r.used = append(r.used, m.Range)
 	}
-	for _, p := range r.state.Processes {
-		for _, area := range p.GetMemory().GetAreas() {
-			r.used = append(r.used, span{Start: area.Start, End: area.End})
-		}
-	}
+	r.used = append(r.used, r.plan.used...)
 	scratch, err := tracee.Install(thread, mappings, r.used...)
 	if err != nil {
 		return err

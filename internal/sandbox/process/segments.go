@@ -11,32 +11,43 @@ import (
 // capture must then turn it back into written pages of its file. The process has no mapping of that part of the file, so
 // init keeps one (fds.Original), from which the pager reads the other pages and by which a capture finds the file.
 
-// copyShortSegments has those copied that reach past the end of their files, or may come to. Only a mapping of the
-// file itself gives SIGBUS there, and loses its written pages when the file is cut.
-func (r *restorer) copyShortSegments() error {
+// segmentEnds returns, for each file of a paged segment, the size that it is sure to keep.
+func (r *restorer) segmentEnds() (map[uint32]uint64, error) {
 	ends := map[uint32]uint64{}
-	for _, l := range r.layouts {
-		for i, a := range l.areas {
+	for _, l := range r.plan.layouts {
+		for _, a := range l.areas {
 			if a.File == 0 || !a.isPaged() {
 				continue
 			}
-			if _, known := ends[a.File]; !known {
-				size, fixed, err := r.files.FixedSize(a.File)
-				if err != nil {
-					return err
-				}
-				if ends[a.File] = 0; fixed || r.sandbox.disk == nil { // with no Disk, nothing is known of layers
-					ends[a.File] = roundUp(size)
-				}
+			if _, known := ends[a.File]; known {
+				continue
 			}
-			if a.Offset+a.End-a.Start > ends[a.File] {
+			size, fixed, err := r.files.FixedSize(a.File)
+			if err != nil {
+				return nil, err
+			}
+			if ends[a.File] = 0; fixed || r.sandbox.disk == nil { // with no Disk, nothing is known of layers
+				ends[a.File] = roundUp(size)
+			}
+		}
+	}
+	return ends, nil
+}
+
+// copyShortSegments returns layouts in which those are copied that reach past the end of their files, or may come to.
+// Only a mapping of the file itself gives SIGBUS there, and loses its written pages when the file is cut.
+func copyShortSegments(layouts map[int32]*layout, ends map[uint32]uint64) map[int32]*layout {
+	layouts = cloneLayouts(layouts)
+	for _, l := range layouts {
+		for i, a := range l.areas {
+			if a.File != 0 && a.isPaged() && a.Offset+a.End-a.Start > ends[a.File] {
 				l.areas[i] = a.allCopied()
 			}
 		}
 		l.sumAreas()
 		l.early = l.early.minus(l.copied)
 	}
-	return nil
+	return layouts
 }
 
 // splitAtSegments yields mappings, cut where segments begin and end, since the kernel joins a segment's last pages

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
-	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // Forked processes share pages until they write them. If a restore copied those into each, they might no longer fit
@@ -26,6 +25,9 @@ const (
 	// Processes that were forked at different times need several templates of one area. maxTallied bounds the hashes
 	// that are gone through to find those.
 	maxTallied = 16 * maxHashed
+	// Every process is cloned with every template, at the cost of copying some pages. So beyond the freeGroups that
+	// repeat most, areas must repeat leastForEach for each process of the sandbox.
+	freeGroups, leastForEach = 32, 4 * pageSize
 )
 
 // A template is a mapping in init, which stands for some places of its users.
@@ -35,13 +37,13 @@ type template struct {
 	// filled are the pages that it has, and from says which of them it takes from whom.
 	filled pages
 	from   map[*sharer]pages
-	at     uint64 // where init has span.Start
+	at     uint64 // where span.Start lies in the zone
 }
 
 // A sharer is an area of one process that is copied.
 type sharer struct {
 	*areaLayout
-	blob snapshot.Blob
+	blob uint32 // its number
 	// place and has are the area and its copied pages, less its shift.
 	place span
 	has   pages
@@ -50,7 +52,7 @@ type sharer struct {
 }
 
 // alikeAreas returns the groups of areas that overlap, and could be parts of one mapping.
-func (r *restorer) alikeAreas() (groups [][]*sharer) {
+func (r *restorer) alikeAreas(layouts map[int32]*layout) (groups [][]*sharer) {
 	type kind struct {
 		file        uint32
 		fixed       bool
@@ -60,14 +62,14 @@ func (r *restorer) alikeAreas() (groups [][]*sharer) {
 	var kinds []kind
 	byKind := map[kind][]*sharer{}
 	for _, p := range r.state.Processes {
-		areas := r.layouts[p.Pid].areas
+		areas := layouts[p.Pid].areas
 		taken := map[kind]pages{} // a process can take each page of a template once
 		for i, a := range areas {
 			if a.copied == nil {
 				continue
 			}
 			k := kind{file: a.File, prot: a.protection(), flags: a.mapFlags()}
-			s := &sharer{areaLayout: &areas[i], blob: r.blobs[p.Memory.Own-1], place: span{Start: a.Start, End: a.End}}
+			s := &sharer{areaLayout: &areas[i], blob: p.Memory.Own, place: span{Start: a.Start, End: a.End}}
 			// A mapping of a file may have been moved since a fork, so its place is in the file. Libraries stay put.
 			inFile := span{Start: a.Offset, End: a.Offset + s.place.Size()}
 			if a.File != 0 && !a.Segment && a.Protection&unix.PROT_EXEC == 0 && inFile.Start < inFile.End && taken[k].within(inFile) == nil {
@@ -106,57 +108,112 @@ func repeatedPages(group []*sharer) (repeated pages, bytes uint64) {
 	return repeated, bytes
 }
 
-// planTemplates reads what may be shared, and returns the templates for it.
-func (r *restorer) planTemplates() (templates []*template, err error) {
-	groups := r.alikeAreas()
-	repeated := make([]pages, len(groups))
-	var total, bytes uint64
-	for i, group := range groups {
-		repeated[i], bytes = repeatedPages(group)
+// A candidate is a group of areas that is worth reading for what it may share.
+type candidate struct {
+	group, hashed []*sharer
+	repeated      pages
+	bytes         uint64
+}
+
+func (r *restorer) candidates(layouts map[int32]*layout) (all []candidate) {
+	var total uint64
+	for _, group := range r.alikeAreas(layouts) {
+		repeated, bytes := repeatedPages(group)
 		total += bytes
+		if count := int(repeated.bytes() / pageSize); count > 0 && count <= maxHashed/2 {
+			all = append(all, candidate{group, group[:min(len(group), maxHashed/count)], repeated, bytes})
+		}
 	}
 	if total <= leastRepeated {
-		return nil, nil
+		return nil
 	}
-	for i, group := range groups {
-		count := int(repeated[i].bytes() / pageSize)
-		if count == 0 || count > maxHashed/2 {
+	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Compare(b.bytes, a.bytes) })
+	for len(all) > freeGroups && all[len(all)-1].bytes < leastForEach*uint64(len(layouts)) {
+		all = all[:len(all)-1]
+	}
+	return all
+}
+
+// planTemplates reads what may be shared, and gives c the templates for it.
+func (r *restorer) planTemplates(c *copyPlan) error {
+	for left := r.candidates(c.layouts); len(left) > 0; {
+		var chores []chore
+		var taken int
+		for bytes := uint64(0); taken < len(left) && bytes < maxHashed*pageSize/16; taken++ {
+			for _, s := range left[taken].hashed {
+				chores, bytes = append(chores, r.hashPages(s, left[taken].repeated)...), bytes+left[taken].repeated.bytes()
+			}
+		}
+		if err := doChores(r.ctx, chores); err != nil {
+			return err
+		}
+		for _, hashed := range left[:taken] {
+			c.addTemplates(hashed)
+		}
+		left = left[taken:]
+	}
+	return nil
+}
+
+func (c *copyPlan) addTemplates(from candidate) {
+	c.alikeCopies -= tallyOf(from.hashed).distinct
+	for n, users := range sortIntoVersions(from.hashed) {
+		theirs := tallyOf(users)
+		c.alikeCopies += theirs.copies
+		t := newTemplate(users, theirs.donors, from.repeated)
+		if n == 0 {
+			t.users = slices.Concat(users, from.group[len(from.hashed):])
+		}
+		if t.filled == nil {
 			continue
 		}
-		hashed := group[:min(len(group), maxHashed/count)]
-		for _, s := range hashed {
-			if err := r.hashPages(s, repeated[i]); err != nil {
-				return nil, err
-			}
+		t.span = span{Start: t.users[0].place.Start}
+		for _, s := range t.users {
+			t.End, s.template = max(t.End, s.place.End), t
 		}
-		r.alikeCopies -= tallyOf(hashed).distinct
-		for n, users := range sortIntoVersions(hashed) {
-			theirs := tallyOf(users)
-			r.alikeCopies += theirs.copies
-			t := newTemplate(users, theirs.donors, repeated[i])
-			if n == 0 {
-				t.users = slices.Concat(users, group[len(hashed):])
-			}
-			if t.filled != nil {
-				templates = append(templates, t)
-			}
-		}
-		for _, s := range hashed {
-			s.hashes = nil
-		}
+		t.at, c.size = c.size, min(c.size+t.Size()+pageSize, tracee.UserTop) // with a gap, so that the kernel joins no two
+		c.templates = append(c.templates, t)
 	}
-	return templates, nil
+	for _, s := range from.hashed {
+		s.hashes = nil
+	}
+}
+
+// planCopies sets r.copies and r.layouts, and finds the zone for templates: one where no process has anything.
+func (r *restorer) planCopies(scratch uint64) error {
+	ends, err := r.segmentEnds()
+	if err != nil {
+		return err
+	}
+	if r.copies = r.plan.copies.Load(); r.copies == nil || !maps.Equal(r.copies.ends, ends) {
+		r.copies = &copyPlan{ends: ends, layouts: copyShortSegments(r.plan.layouts, ends)}
+		if err := r.planTemplates(r.copies); err != nil {
+			return err
+		}
+		r.plan.copies.Store(r.copies)
+	}
+	if r.layouts = r.copies.layouts; r.copies.size == 0 {
+		return nil
+	}
+	used := append(slices.Clip(r.used), span{Start: scratch - tracee.MaxScratch, End: scratch + tracee.MaxScratch})
+	start, err := tracee.FindRoom(used)
+	if zone := (span{Start: start, End: start + r.copies.size}); err == nil && zone.End <= tracee.UserTop && pages(used).union(nil).within(zone) == nil {
+		r.templates = zone
+	} else { // each then gets its own copies, which may still fit
+		r.layouts = copyShortSegments(r.plan.layouts, ends)
+	}
+	return nil
 }
 
 var pageSeed = maphash.MakeSeed()
 
-func (r *restorer) hashPages(s *sharer, repeated pages) error {
+func (r *restorer) hashPages(s *sharer, repeated pages) []chore {
 	s.hashes = make([]uint32, repeated.bytes()/pageSize)
 	before := make([]uint64, len(repeated)) // the pages before each run
 	for i := 1; i < len(repeated); i++ {
 		before[i] = before[i-1] + repeated[i-1].Size()/pageSize
 	}
-	return r.readPages(s.blob, s.has.intersect(repeated).shifted(s.shift), func(part pages, data []byte) error {
+	return r.readPages(r.blobs[s.blob-1], s.has.intersect(repeated).shifted(s.shift), func(part pages, data []byte) error {
 		for addr := range part.shifted(-s.shift).each {
 			i, _ := slices.BinarySearchFunc(repeated, addr, func(run span, addr uint64) int { return cmp.Compare(run.End, addr+1) })
 			s.hashes[before[i]+(addr-repeated[i].Start)/pageSize] = uint32(maphash.Bytes(pageSeed, data[:pageSize])) | 1
@@ -238,54 +295,31 @@ func newTemplate(users, donors []*sharer, repeated pages) *template {
 	return t
 }
 
-// mapTemplates makes them in init, at r.templates, where no process has anything.
+// mapTemplates makes them in init, at r.templates.
 func (r *restorer) mapTemplates(init *task) error {
-	templates, err := r.planTemplates()
-	if err != nil || templates == nil {
-		return err
+	if r.templates.Size() == 0 {
+		return nil
 	}
-	var size uint64
-	for _, t := range templates {
-		t.span = span{Start: t.users[0].place.Start}
-		for _, s := range t.users {
-			t.End = max(t.End, s.place.End)
-		}
-		t.at, size = size, min(size+t.Size()+pageSize, tracee.UserTop) // with a gap, so that the kernel joins no two
-	}
-	used := append(slices.Clip(r.used), span{Start: init.scratch.Addr - tracee.MaxScratch, End: init.scratch.Addr + tracee.MaxScratch})
-	start, err := tracee.FindRoom(used)
-	zone := span{Start: start, End: start + size}
-	if err != nil || zone.End > tracee.UserTop || pages(used).union(nil).within(zone) != nil {
-		return nil //nolint:nilerr // each then gets its own copies, which may still fit
-	}
-	r.templates = zone
-	for _, t := range templates {
-		t.at += start
-		r.mapPlain(init.batch, *t.users[0].areaLayout, t.at, t.Size())
-		for _, s := range t.users {
-			s.template = t
+	var chores []chore
+	for _, t := range r.copies.templates {
+		at := r.templates.Start + t.at
+		r.mapPlain(init.batch, *t.users[0].areaLayout, at, t.Size())
+		for donor, where := range t.from {
+			chores = append(chores, r.readPages(r.blobs[donor.blob-1], where.shifted(donor.shift), func(part pages, data []byte) error {
+				return tracee.WriteRanges(r.sandbox.init, part.shifted(at-t.Start-donor.shift), data)
+			})...)
 		}
 	}
 	if err := init.flush(); err != nil {
 		return err
 	}
-	for _, t := range templates {
-		for donor, where := range t.from {
-			err := r.readPages(donor.blob, where.shifted(donor.shift), func(part pages, data []byte) error {
-				return tracee.WriteRanges(r.sandbox.init, part.shifted(t.at-t.Start-donor.shift), data)
-			})
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return doChores(r.ctx, chores)
 }
 
 // takeTemplate appends the calls that make an area out of its template, without the pages that it must not have.
-func (a areaLayout) takeTemplate(b *tracee.Batch) {
+func (a areaLayout) takeTemplate(b *tracee.Batch, zone uint64) {
 	t, size := a.template, a.End-a.Start
-	b.Call(unix.SYS_MREMAP, t.at+a.Start-a.shift-t.Start, size, size, moveTo, a.Start).Label("memory shared since a fork")
+	b.Call(unix.SYS_MREMAP, zone+t.at+a.Start-a.shift-t.Start, size, size, moveTo, a.Start).Label("memory shared since a fork")
 	for _, run := range a.inTemplate().minus(a.copied) {
 		b.Call(unix.SYS_MADVISE, run.Start, run.Size(), unix.MADV_DONTNEED)
 	}
@@ -315,7 +349,7 @@ func (l *layout) fromTemplates() (given pages) {
 
 // writeChanged writes those of some pages that the process does not have as they are in data, which it overwrites.
 func writeChanged(pid int, where pages, data []byte) error {
-	present, free := borrowBuffer(int64(len(data)))
+	present, free := borrowBuffer(bufferSize)
 	defer free()
 	if err := tracee.ReadRanges(pid, where, present); err != nil {
 		return err

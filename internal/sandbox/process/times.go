@@ -102,11 +102,8 @@ func findDescendants(processes []*state.Process) map[int32][]stubs.Descendant {
 
 // usedBy is with its descendants.
 func (r *restorer) usedBy(p *state.Process) stubs.Used {
-	if r.descendants == nil {
-		r.descendants = findDescendants(r.state.Processes)
-	}
 	used := usedBy(p)
-	used.Descendants = r.descendants[p.Pid]
+	used.Descendants = r.plan.descendants[p.Pid]
 	return used
 }
 
