@@ -2,11 +2,11 @@ package process
 
 import (
 	"context"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
-	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -123,11 +123,19 @@ type memoryCount struct {
 
 // add returns the size of one more process. stopped is nil if it has no paged memory.
 func (c *memoryCount) add(pid int, stopped *pager.Stopped) (size uint64, err error) {
-	rollup, err := tracee.ReadFields(pid, "smaps_rollup")
-	if err != nil {
+	if size, err = presentBytes(pid); err != nil {
 		return 0, err
 	}
-	size = rollup.Uint("Pss_Anon", 10) << 10
+	return c.addPresent(size, stopped), nil
+}
+
+// presentBytes is a process's share of its private pages. The kernel walks its page tables for that.
+func presentBytes(pid int) (uint64, error) {
+	rollup, err := tracee.ReadFields(pid, "smaps_rollup")
+	return rollup.Uint("Pss_Anon", 10) << 10, err
+}
+
+func (c *memoryCount) addPresent(size uint64, stopped *pager.Stopped) uint64 {
 	if c.present += size; stopped != nil {
 		theirs, copies := stopped.Held()
 		origins := pages(theirs).union(nil)
@@ -135,7 +143,7 @@ func (c *memoryCount) add(pid int, stopped *pager.Stopped) (size uint64, err err
 		c.copied += min(copies, size) // those that it has shared since a fork are not all its own
 		size = less(size+origins.bytes(), copies)
 	}
-	return size, nil
+	return size
 }
 
 func (c *memoryCount) total() uint64 { return less(c.present+c.held.bytes(), c.copied) }
@@ -179,13 +187,20 @@ func (r *restorer) countUnshared() error {
 	}
 	var count memoryCount
 	var largest uint64
-	err := r.each(func(p *state.Process, t *task) error {
-		l := r.layouts[p.Pid]
+	var present atomic.Uint64
+	var chores []chore
+	for _, m := range r.members() {
+		l := r.layouts[m.Pid]
 		count.held, count.copied = count.held.union(l.paged()), count.copied+l.early.bytes()
 		largest = max(largest, l.paged().bytes()+l.copied.bytes())
-		_, err := count.add(t.threads[len(t.threads)-1].TID, nil)
-		return err
-	})
+		chores = append(chores, m.own(func(context.Context) error {
+			size, err := presentBytes(m.threads[len(m.threads)-1].TID)
+			present.Add(size)
+			return err
+		})...)
+	}
+	err := doChores(r.ctx, chores)
+	count.present = present.Load()
 	// Paged memory at one address counts once even if it differs, which can hide copies that are known to be ours.
 	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.copies.alikeCopies)*pageSize); unshared > noise {
 		r.sandbox.unshared.Store(unshared)

@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 
 	"golang.org/x/sys/unix"
@@ -204,36 +205,84 @@ func (a areaLayout) blobNumber(memory *state.Memory) uint32 {
 	return memory.Own
 }
 
-// loadMemory replaces the copy of init's address space. It leaves calls queued.
-func (r *restorer) loadMemory(p *state.Process, t *task) error {
-	l, b := r.layouts[p.Pid], t.batch
-	parked, low := r.clearAddressSpace(b, t.scratch.Addr)
-	for _, a := range l.areas {
-		if a.Kernel == "" {
-			r.mapArea(b, p.Memory, a)
+// loadMemory replaces the copies of init's address space. It may have to wait for the store.
+func (r *restorer) loadMemory(c crew) error {
+	parked, low := r.parkedKernelAreas(c[0].scratch.Addr)
+	userfaults := make([]*tracee.Call, len(c))
+	for i, m := range c {
+		l := r.layouts[m.Pid]
+		r.clearAddressSpace(m.batch, m.scratch.Addr, parked, low)
+		for _, a := range l.areas {
+			if a.Kernel == "" {
+				r.mapArea(m.batch, m.Memory, a)
+			}
+		}
+		r.dropTemplates(m.batch)
+		if l.base != nil || l.own != nil {
+			userfaults[i] = m.makeUserfault(r.passed[deviceKey])
 		}
 	}
-	r.dropTemplates(b)
-	deltas, err := r.readDeltas(p.Memory, l.patched)
+	if err := c.flush(); err != nil {
+		return err
+	}
+	var fills, pins []chore
+	for i, m := range c {
+		chores, err := r.fillAreas(m, userfaults[i])
+		if err != nil {
+			return m.blame(err)
+		}
+		fills = append(fills, m.own(chores...)...)
+		if userfaults[i] != nil {
+			pins = append(pins, m.own(func(context.Context) error { return r.pinPages(m.threads[0].TID, m.Process) })...)
+		}
+	}
+	if err := doChores(r.ctx, fills); err != nil {
+		return err
+	}
+	for _, m := range c {
+		r.layouts[m.Pid].protect(m.batch)
+		if err := r.loadVDSO(m.Process, m.task, parked, low); err != nil {
+			return m.blame(err)
+		}
+	}
+	if err := c.flush(); err != nil {
+		return err
+	}
+	return doChores(r.ctx, pins)
+}
+
+// fillAreas hands a process's paged areas to the pager, if it has made a userfaultfd, and returns the copying that is left.
+func (r *restorer) fillAreas(m member, userfault *tracee.Call) ([]chore, error) {
+	l := r.layouts[m.Pid]
+	deltas, err := r.readDeltas(m.Memory, l.patched)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := r.startPaging(p, t, deltas); err != nil {
-		return err
+	chores := r.copyIn(m.threads[0].TID, r.blobs[m.Memory.Own-1], l, deltas)
+	if userfault == nil {
+		return chores, nil
 	}
-	if err := doChores(r.ctx, r.copyIn(t.threads[0].TID, r.blobs[p.Memory.Own-1], l, deltas)); err != nil {
-		return err
+	space, err := m.attach(r.sandbox.memory, userfault)
+	if err != nil {
+		return nil, err
 	}
+	if l.early != nil {
+		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, l.early)) })
+	}
+	return chores, r.startPaging(m.Process, space, deltas)
+}
+
+// protect appends the calls that give areas their own protections and flags, once they are filled.
+func (l *layout) protect(b *tracee.Batch) {
 	for _, a := range l.areas {
 		if a.Kernel != "" {
 			continue
 		}
 		if a.protection() != int(a.Protection) {
-			t.batch.Call(unix.SYS_MPROTECT, a.Start, a.End-a.Start, a.Protection)
+			b.Call(unix.SYS_MPROTECT, a.Start, a.End-a.Start, a.Protection)
 		}
-		a.setFlags(t.batch)
+		a.setFlags(b)
 	}
-	return r.loadVDSO(p, t, parked, low)
 }
 
 func (a areaLayout) setFlags(b *tracee.Batch) {
@@ -290,16 +339,8 @@ func (r *restorer) mapPlain(b *tracee.Batch, a areaLayout, start, size uint64) {
 	}
 }
 
-// startPaging runs the calls that are queued, and hands the paged areas that they map to the pager.
-func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) error {
+func (r *restorer) startPaging(p *state.Process, space *pager.Space, deltas []pager.Delta) error {
 	l := r.layouts[p.Pid]
-	if l.base == nil && l.own == nil {
-		return t.flush()
-	}
-	space, err := t.attach(r.sandbox.memory, r.passed[deviceKey])
-	if err != nil {
-		return err
-	}
 	r.own[p.Pid] = pager.NewSource(r.blobs[p.Memory.Own-1])
 	var areas []pager.Area
 	for _, a := range l.areas {
@@ -321,17 +362,11 @@ func (r *restorer) startPaging(p *state.Process, t *task, deltas []pager.Delta) 
 		}
 		areas = append(areas, area)
 	}
-	if err := space.Add(areas); err != nil {
-		return err
-	}
-	return onHost(space.LoadOwn(r.ctx, l.early))
+	return space.Add(areas)
 }
 
 // pinPages gives a restored process private copies of the pages for which the kernel could not wait.
 func (r *restorer) pinPages(tid int, p *state.Process) error {
-	if r.own[p.Pid] == nil {
-		return nil
-	}
 	var needed pages
 	for _, t := range p.Threads {
 		var regs unix.PtraceRegs

@@ -173,7 +173,11 @@ func (v *visit) startPaging() (err error) {
 	if err != nil {
 		return err
 	}
-	if v.paged, err = v.attach(memory, numbers[deviceKey]); err != nil {
+	made := v.makeUserfault(numbers[deviceKey])
+	if err := v.flush(); err != nil {
+		return err
+	}
+	if v.paged, err = v.attach(memory, made); err != nil {
 		return err
 	}
 	v.batch.Call(unix.SYS_CLOSE, numbers[deviceKey])

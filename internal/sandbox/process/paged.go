@@ -75,13 +75,13 @@ func (f *Frozen) findPaged(maps []tracee.Mapping, scratch *tracee.Scratch) (*pag
 	return space, err
 }
 
-// attach has the task make a userfaultfd through its descriptor for the device, and gives that to the pager. It
-// runs the calls that are queued, and leaves one queued that must run before the program does.
-func (t *task) attach(memory *pager.Group, device int) (*pager.Space, error) {
-	made := t.batch.Call(unix.SYS_IOCTL, device, pager.NewRequest, pager.NewFlags).Label("userfaultfd")
-	if err := t.flush(); err != nil {
-		return nil, err
-	}
+// makeUserfault queues the making of a userfaultfd, through the task's descriptor for the device.
+func (t *task) makeUserfault(device int) *tracee.Call {
+	return t.batch.Call(unix.SYS_IOCTL, device, pager.NewRequest, pager.NewFlags).Label("userfaultfd")
+}
+
+// attach gives that to the pager, once it has been made. It queues a call that must run before the program does.
+func (t *task) attach(memory *pager.Group, made *tracee.Call) (*pager.Space, error) {
 	t.batch.Call(unix.SYS_CLOSE, made.Result())
 	fd, err := tracee.BorrowFD(t.threads[0].TID, int(made.Result()))
 	if err != nil {

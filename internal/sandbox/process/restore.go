@@ -90,21 +90,6 @@ type restorer struct {
 	keeper  *task // of init's descriptor table, if there are bearers
 }
 
-// A task is a process that is being rebuilt. Its calls are queued, and run when their effect is needed.
-type task struct {
-	threads []*tracee.Thread
-	scratch tracee.Scratch
-	batch   *tracee.Batch
-}
-
-func (t *task) flush() error {
-	batch := t.batch
-	t.batch = new(tracee.Batch)
-	return t.scratch.Run(t.threads[0], batch)
-}
-
-func (t *task) forFiles() fds.Task { return fds.Task{Thread: t.threads[0], Scratch: &t.scratch} }
-
 // Restore starts an Image's processes under an init that has had no children, and returns the caller's ends of
 // their streams (see CaptureOptions.External). Timers and sleeps follow the clocks of init's time namespace.
 // After a failure the sandbox must be destroyed.
@@ -252,7 +237,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := r.leaveTableToKeeper(); err != nil {
 		return nil, err
 	}
-	if err := r.each(r.fillProcess); err != nil {
+	if err := r.eachCrew(r.loadMemory); err != nil {
 		return nil, err
 	}
 	if !early {
@@ -260,14 +245,14 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 			return nil, err
 		}
 	}
-	if err := r.each(r.loadProcess); err != nil {
+	if err := r.eachCrew(r.loadProcesses); err != nil {
 		return nil, err
 	}
 	external, err := r.files.Finish()
 	if err != nil {
 		return nil, err
 	}
-	if err := r.each(r.finishProcess); err != nil {
+	if err := r.finishAll(); err != nil {
 		return external, err
 	}
 	if err := r.each(r.giveToDebuggers); err != nil {
@@ -290,18 +275,6 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 		return external, r.options.Rebuilt()
 	}
 	return external, nil
-}
-
-// each calls stage for the processes that are still alive.
-func (r *restorer) each(stage func(*state.Process, *task) error) error {
-	for _, p := range r.state.Processes {
-		if t := r.tasks[p.Pid]; t != nil {
-			if err := errors.Join(stage(p, t), r.ctx.Err()); err != nil {
-				return fmt.Errorf("process %d: %w", p.Pid, err)
-			}
-		}
-	}
-	return nil
 }
 
 // The keys of restorer.passed that are no blob's number. See also statNumber.
@@ -374,149 +347,4 @@ func (r *restorer) prepareInit(tracer *tracee.Tracer) error {
 	text := strconv.Itoa(int(r.state.LastPid))
 	init.batch.Call(unix.SYS_WRITE, r.passed[lastPIDKey], text, len(text)).MayFail() // pid_max may be lower here
 	return thread.TraceChildren()
-}
-
-// receive passes descriptors of ours to the task, and returns its numbers for them.
-func (t *task) receive(files map[uint32]int) (map[uint32]int, error) {
-	ends := t.batch.Out(8)
-	t.batch.Call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK, 0, ends)
-	if err := t.flush(); err != nil {
-		return nil, err
-	}
-	in, out := int(le.Uint32(ends.Bytes())), int(le.Uint32(ends.Bytes()[4:]))
-	socket, err := tracee.BorrowFD(t.threads[0].TID, out)
-	if err != nil {
-		return nil, err
-	}
-	defer unix.Close(socket)
-	var keys []uint32
-	for key := range files {
-		keys = append(keys, key)
-	}
-	numbers := map[uint32]int{}
-	const perMessage = 250
-	for part := range slices.Chunk(keys, perMessage) {
-		var ours []int
-		for _, key := range part {
-			ours = append(ours, files[key])
-		}
-		rights := unix.UnixRights(ours...)
-		if err := unix.Sendmsg(socket, nil, rights, nil, 0); err != nil {
-			return nil, fmt.Errorf("passing descriptors: %w", err)
-		}
-		control := t.batch.Out(len(rights))
-		t.batch.Call(unix.SYS_RECVMSG, in, t.batch.Words(0, 0, 0, 0, 0, uint64(len(rights)), 0).Point(32, control), 0)
-		if err := t.flush(); err != nil {
-			return nil, err
-		}
-		if control.Word(0) != uint64(unix.CmsgLen(4*len(part))) {
-			return nil, fmt.Errorf("passing descriptors: %w", unix.EMFILE)
-		}
-		for i, key := range part {
-			numbers[key] = int(le.Uint32(control.Bytes()[unix.CmsgLen(4*i):]))
-		}
-	}
-	t.batch.Call(unix.SYS_CLOSE, in)
-	t.batch.Call(unix.SYS_CLOSE, out)
-	return numbers, nil
-}
-
-// fillProcess gives a process its memory, which may have to wait for the store.
-func (r *restorer) fillProcess(p *state.Process, t *task) error {
-	if err := r.loadMemory(p, t); err != nil {
-		return err
-	}
-	if err := t.flush(); err != nil {
-		return err
-	}
-	return r.pinPages(t.threads[0].TID, p)
-}
-
-// loadProcess gives a process its descriptors and threads.
-func (r *restorer) loadProcess(p *state.Process, t *task) error {
-	b := t.batch
-	r.files.Execute(b, p.Exe, func(exe int) { setLandmarks(b, p.Memory, exe) })
-	setLoginUID(b, p)
-	if !r.isInitRoot(p.Root) {
-		b.Call(unix.SYS_FCHDIR, r.files.FD(p.Root))
-		b.Call(unix.SYS_CHROOT, ".").Label("root directory")
-	}
-	b.Call(unix.SYS_FCHDIR, r.files.FD(p.Cwd)).Label("working directory")
-	b.Call(unix.SYS_UMASK, p.Umask)
-	if t != r.keeper {
-		b.Call(unix.SYS_UNSHARE, unix.CLONE_FILES)
-	}
-	r.files.Place(b, int(p.Pid))
-	setSettings(b, memorySettings, p.Settings)
-	clones := map[int32]*tracee.Call{}
-	for _, thread := range p.Threads[1:] {
-		if r.bearers[thread.Tid] == nil {
-			clones[thread.Tid] = clone(b, threadFlags, 0, thread.Tid)
-		}
-	}
-	if err := t.flush(); err != nil {
-		return err
-	}
-	for _, thread := range p.Threads[1:] {
-		if call := clones[thread.Tid]; call != nil {
-			t.threads = append(t.threads, call.Child())
-		} else {
-			t.threads = append(t.threads, r.bearers[thread.Tid])
-		}
-	}
-	tid := t.threads[0].TID
-	return errors.Join(r.tellStubs(p, t), mendExitWords(tid, p), setProcNumbers(tid, p))
-}
-
-func (r *restorer) isInitRoot(id fds.ID) bool {
-	files := r.state.Files.GetFiles()
-	return id > 0 && int(id) <= len(files) && string(files[id-1].GetPath().GetName()) == "/"
-}
-
-// finishProcess has every thread set itself up and give up init's privileges. The leader goes last.
-func (r *restorer) finishProcess(p *state.Process, t *task) error {
-	pending := signalSet(p.Pending)
-	for _, in := range p.Threads {
-		pending |= signalSet(in.Pending)
-	}
-	ticking := r.takeTicks(p)
-	for i, thread := range slices.Backward(t.threads) {
-		in, b := p.Threads[i], new(tracee.Batch)
-		thread.AvoidSignals(pending)
-		if i == len(t.threads)-1 {
-			// Actions come before signals, since ignoring one discards it.
-			dropSignal(b, unix.SIGCHLD)
-			setActions(b, p, r.init)
-		}
-		setThread(b, p.Pid, in)
-		if i == 0 {
-			for _, info := range p.Pending {
-				b.Call(unix.SYS_RT_SIGQUEUEINFO, p.Pid, signalOf(info), info).Label("pending signal")
-			}
-			if err := r.setTimers(b, p, ticking); err != nil {
-				return err
-			}
-			setLimits(b, p, r.limits)
-		}
-		setCredentials(b, in.Credentials, r.init)
-		setSettings(b, threadSettings, in.Settings)
-		if i == 0 {
-			setSettings(b, processSettings, p.Settings)
-		}
-		if err := t.scratch.Run(thread, b); err != nil {
-			return fmt.Errorf("thread %d: %w", in.Tid, err)
-		}
-		if err := r.sandbox.restoreAffinity(thread.TID, in.Affinity); err != nil {
-			return err
-		}
-		if err := r.loadRegisters(thread, &t.scratch, in); err != nil {
-			return err
-		}
-	}
-	if p.LeaderExited {
-		if _, err := t.threads[0].Syscall(t.scratch.SyscallAddr(), unix.SYS_EXIT, 0); !errors.Is(err, tracee.ErrGone) {
-			return errors.Join(err, errors.New("its first thread did not exit"))
-		}
-	}
-	return t.scratch.Remove(t.threads[len(t.threads)-1])
 }

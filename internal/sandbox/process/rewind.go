@@ -73,9 +73,11 @@ func (r *restorer) moveClocks(to offsets) error {
 		return err
 	}
 	namespace := int(opened.Result())
-	if err := r.each(func(_ *state.Process, t *task) error {
-		t.batch.Call(unix.SYS_SETNS, namespace, unix.CLONE_NEWTIME)
-		return t.flush()
+	if err := r.eachCrew(func(c crew) error {
+		for _, m := range c {
+			m.batch.Call(unix.SYS_SETNS, namespace, unix.CLONE_NEWTIME)
+		}
+		return c.flush()
 	}); err != nil {
 		return err
 	}

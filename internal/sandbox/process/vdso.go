@@ -90,19 +90,24 @@ var clockSite = sync.OnceValue(func() *stubs.ClockSite {
 	return nil
 })
 
-// clearAddressSpace appends the calls that unmap all of init but the scratch, the templates and the kernel's
-// areas. It leaves those just below the scratch, where no process has anything, and returns them.
-func (r *restorer) clearAddressSpace(b *tracee.Batch, scratch uint64) (parked map[string]span, low uint64) {
+// parkedKernelAreas returns places for them just below the scratch, where no process has anything.
+func (r *restorer) parkedKernelAreas(scratch uint64) (parked map[string]span, low uint64) {
 	parked, low = map[string]span{}, scratch
 	for _, m := range slices.Backward(r.initKernel) { // they lie end to end
 		low -= m.Size()
 		parked[m.Path] = span{Start: low, End: low + m.Size()}
-		moveArea(b, m.Range, low)
+	}
+	return parked, low
+}
+
+// clearAddressSpace appends the calls that park the kernel's areas, and unmap all else of init but the scratch and the templates.
+func (r *restorer) clearAddressSpace(b *tracee.Batch, scratch uint64, parked map[string]span, low uint64) {
+	for _, m := range slices.Backward(r.initKernel) {
+		moveArea(b, m.Range, parked[m.Path].Start)
 	}
 	for _, run := range (pages{{End: low}, {Start: scratch + tracee.MaxScratch, End: tracee.UserTop}}).minus(pages{}.add(r.templates)) {
 		b.Call(unix.SYS_MUNMAP, run.Start, run.Size())
 	}
-	return parked, low
 }
 
 func moveArea(b *tracee.Batch, from span, to uint64) {

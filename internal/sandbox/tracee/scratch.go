@@ -85,7 +85,7 @@ func FindRoom(used []Range) (uint64, error) {
 	return (widest.Start + widest.Size()/2) &^ (MaxScratch - 1), nil
 }
 
-// A Scratch is memory of ours in a traced process, in which one of its threads at a time can run a Batch. A
+// A Scratch is memory of ours in a traced process, in which its threads can run Batches. A
 // process that is forked from it has the same: copy the value.
 type Scratch struct{ Addr, Size uint64 }
 
@@ -159,15 +159,65 @@ func (s *Scratch) Remove(t *Thread) error {
 
 // Run runs a Batch in a thread of the process. A call that fails is reported as a *CallError.
 func (s *Scratch) Run(t *Thread, b *Batch) error {
-	if b.Empty() || b.err != nil {
-		return b.err
-	}
-	b.record(opEnd)
-	if need := uint64(codeSize + len(b.table) + len(b.data)); need > s.Size {
-		if err := s.grow(t, s.SyscallAddr(), (need+firstScratch)&^(PageSize-1)); err != nil {
-			return err
+	_, err := RunAll([]Job{{t, s, b}})
+	return err
+}
+
+// A Job is a Batch for a thread. The threads of one process must have the same *Scratch.
+type Job struct {
+	Thread  *Thread
+	Scratch *Scratch
+	Batch   *Batch
+}
+
+// RunAll runs jobs side by side, each in another thread, and none may wait for another. An error comes with the index of its job.
+func RunAll(jobs []Job) (failed int, err error) {
+	tables, ends := make([]uint64, len(jobs)), map[*Scratch]uint64{}
+	for i, job := range jobs {
+		s, b := job.Scratch, job.Batch
+		if b.err != nil {
+			return i, b.err
+		}
+		if b.Empty() {
+			continue
+		}
+		b.record(opEnd)
+		at := max(ends[s], codeSize)
+		tables[i], ends[s] = s.Addr+at, at+uint64(len(b.table)+len(b.data))
+		if ends[s] > s.Size {
+			if err := s.grow(job.Thread, s.SyscallAddr(), (ends[s]+firstScratch)&^(PageSize-1)); err != nil {
+				return i, err
+			}
 		}
 	}
+	started := 0
+	for ; started < len(jobs); started++ {
+		if tables[started] == 0 {
+			continue
+		}
+		if err = jobs[started].start(tables[started]); err != nil {
+			failed = started
+			break
+		}
+	}
+	for i, job := range jobs[:started] {
+		if tables[i] == 0 {
+			continue
+		}
+		why := job.Scratch.finish(job.Thread, job.Batch, tables[i])
+		if why != nil && job.Thread.rebuilding() { // it may have cloned a thread that we trace, and never heard of
+			job.Thread.tracer.lost = true
+		}
+		if why != nil && err == nil {
+			failed, err = i, why
+		}
+	}
+	return failed, err
+}
+
+// start puts the Batch at an address, and sets the thread going.
+func (j Job) start(table uint64) error {
+	t, b := j.Thread, j.Batch
 	image := slices.Concat(b.table, b.data)
 	offset := func(p place) int {
 		if p.inData {
@@ -175,29 +225,20 @@ func (s *Scratch) Run(t *Thread, b *Batch) error {
 		}
 		return p.offset
 	}
-	table := s.Addr + codeSize
 	for _, l := range b.links {
 		le.PutUint64(image[offset(l.at):], table+uint64(offset(l.to)))
 	}
 	if err := WriteMemory(t.TID, table, image); err != nil {
 		return err
 	}
-	if err := t.enter(s.Addr, t.rebuilding(), func(r *unix.PtraceRegs) { r.Rbx, r.R12 = table, uint64(t.doorbell) }); err != nil {
+	if err := t.enter(j.Scratch.Addr, t.rebuilding(), func(r *unix.PtraceRegs) { r.Rbx, r.R12 = table, uint64(t.doorbell) }); err != nil {
 		return err
 	}
-	if err := t.resume(unix.PTRACE_CONT); err != nil {
-		return err
-	}
-	err := s.finish(t, b)
-	if err != nil && t.rebuilding() { // it may have cloned a thread that we trace, and never heard of
-		t.tracer.lost = true
-	}
-	return err
+	return t.resume(unix.PTRACE_CONT)
 }
 
 // finish waits for the doorbell, and reads the results back.
-func (s *Scratch) finish(t *Thread, b *Batch) error {
-	table := s.Addr + codeSize
+func (s *Scratch) finish(t *Thread, b *Batch, table uint64) error {
 	var regs unix.PtraceRegs
 	var record uint64
 	for absorbed := 0; ; {

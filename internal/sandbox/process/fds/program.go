@@ -41,15 +41,16 @@ func (c *Capture) refuseWrittenPrograms() error {
 }
 
 // Execute has set append the call that makes a description a process's executable. It lends the file an execute
-// bit for that, if it has none.
-func (r *Restorer) Execute(b *tracee.Batch, id ID, set func(fd int)) {
+// bit for that, if it has none, and then the Batch must run beside no other.
+func (r *Restorer) Execute(b *tracee.Batch, id ID, set func(fd int)) (alone bool) {
 	fd := r.FD(id)
 	if fd < 0 || r.file(id).UnrunnableMode == nil {
 		set(fd)
-		return
+		return false
 	}
 	mode := r.file(id).GetUnrunnableMode()
 	b.Call(unix.SYS_FCHMOD, fd, mode|unix.S_IXUSR).Label("making a program executable")
 	set(fd)
 	b.Call(unix.SYS_FCHMOD, fd, mode).Label("giving a program its mode back")
+	return true
 }
