@@ -1,12 +1,16 @@
 package process
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"golang.org/x/sys/unix"
@@ -216,26 +220,80 @@ func setLandmarks(b *tracee.Batch, in *state.Memory, exe int) {
 	b.Call(unix.SYS_PRCTL, unix.PR_SET_MM, unix.PR_SET_MM_MAP, arg, 8*len(words)).Label("executable and memory layout")
 }
 
-// saveContents copies out the pages that have changed since the last capture. The rest is described later.
-func (c *capture) saveContents(space, parent *addressSpace) error {
-	if err := c.ctx.Err(); err != nil {
-		return err
-	}
-	previous, trusted, captured := c.sandbox.takeBaseline(space.tracker)
-	private, dirty, err := space.scan(trusted, c.options.RunsOn)
-	if err != nil {
-		return err
-	}
-	private, dirty = private.union(space.reread), dirty.union(space.reread)
-	// A page that it did not have before has been written, so there is no need to compare.
-	if previous != nil {
-		space.untracked = space.untracked.intersect(previous.written)
-	}
-	view, err := c.viewPaged(space, captured)
-	if err != nil {
-		return err
-	}
+// A survey is what the kernel says of a process's pages.
+type survey struct {
+	previous       *content
+	captured       *pager.Space // what its last capture holds
+	private, dirty pages
+	paged          *pager.Stopped // nil if it has no such memory
+	present        uint64         // see presentBytes
+}
 
+// survey may run for several processes at once.
+func (c *capture) survey(space *addressSpace) (s survey, err error) {
+	var trusted bool
+	s.previous, trusted, s.captured = c.sandbox.takeBaseline(space.tracker)
+	if s.private, s.dirty, err = space.scan(trusted, c.options.RunsOn); err != nil {
+		return s, err
+	}
+	s.private, s.dirty = s.private.union(space.reread), s.dirty.union(space.reread)
+	// A page that it did not have before has been written, so there is no need to compare.
+	if s.previous != nil {
+		space.untracked = space.untracked.intersect(s.previous.written)
+	}
+	if space.paged != nil {
+		purpose := pager.ForAnything
+		if c.options.RunsOn && c.count == nil {
+			purpose = pager.ForViews
+		}
+		s.paged, err = scanPaged(space.paged, space.pid, space.maps, nil, purpose)
+	}
+	if err == nil && c.count != nil {
+		s.present, err = presentBytes(space.pid)
+	}
+	return s, err
+}
+
+// saveMemory copies out the pages that have changed since the last capture. The rest is described later.
+func (c *capture) saveMemory(spaces map[*frozenProcess]*addressSpace) error {
+	live := slices.DeleteFunc(slices.Clone(c.processes), func(p *frozenProcess) bool { return p.threads == nil })
+	blame := func(p *frozenProcess, err error) error {
+		if err == nil {
+			return nil
+		}
+		return fmt.Errorf("memory of process %d: %w", spaces[p].process.Pid, err)
+	}
+	for some := range slices.Chunk(live, sideBySide) {
+		surveys, chores := make([]survey, len(some)), make([]chore, len(some))
+		for i, p := range some {
+			chores[i] = func(context.Context) (err error) {
+				surveys[i], err = c.survey(spaces[p])
+				return blame(p, err)
+			}
+		}
+		if err := errors.Join(doChores(c.ctx, chores), c.ctx.Err()); err != nil {
+			return err
+		}
+		for i, p := range some {
+			out := spaces[p].out
+			out.Stubs = slices.DeleteFunc(p.stubs, func(page *stubs.Page) bool { return !isPrivateMemory(out, page.Address) })
+			if err := c.saveContents(spaces[p], spaces[p.parent], surveys[i]); err != nil {
+				return blame(p, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *capture) saveContents(space, parent *addressSpace, s survey) error {
+	if c.count != nil {
+		c.count.addPresent(s.present, s.paged)
+	}
+	view, err := c.viewPaged(space, s)
+	if err != nil {
+		return err
+	}
+	previous, private, dirty := s.previous, s.private, s.dirty
 	space.content = &content{written: private}
 	if previous == nil && parent != nil {
 		previous = parent.content // a child that has not called exec is much like its parent
@@ -270,27 +328,16 @@ func (s *store) describe(space *addressSpace, view *pager.View) (deltas []byte) 
 	return paged.Deltas
 }
 
-// viewPaged returns the process's paged memory, which may be none. captured is what its last capture holds.
-func (c *capture) viewPaged(space *addressSpace, captured *pager.Space) (_ *pager.View, err error) {
-	var stopped *pager.Stopped
-	if space.paged != nil {
-		purpose := pager.ForAnything
-		if c.options.RunsOn && c.count == nil {
-			purpose = pager.ForViews
-		}
-		stopped, err = scanPaged(space.paged, space.pid, space.maps, nil, purpose)
-	}
-	if err == nil && c.count != nil {
-		_, err = c.count.add(space.pid, stopped)
-	}
-	if err != nil || stopped == nil {
-		return &pager.View{}, err
+// viewPaged returns the process's paged memory, which may be none.
+func (c *capture) viewPaged(space *addressSpace, s survey) (*pager.View, error) {
+	if s.paged == nil {
+		return &pager.View{}, nil
 	}
 	baseline := pager.FromNothing
-	if captured == space.paged { // or else that capture failed, or its pid was another's then
+	if s.captured == space.paged { // or else that capture failed, or its pid was another's then
 		baseline = pager.FromLastView
 	}
-	view, err := stopped.View(c.ctx, baseline, maxDeltas-c.deltaBytes)
+	view, err := s.paged.View(c.ctx, baseline, maxDeltas-c.deltaBytes)
 	if err == nil {
 		c.deltaBytes += view.DeltaBytes
 		c.store.views = append(c.store.views, view)

@@ -246,14 +246,8 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	if c.mayShareMuch(spaces) {
 		c.count = new(memoryCount)
 	}
-	for _, p := range c.processes {
-		if p.threads == nil {
-			continue
-		}
-		saved[p].Memory.Stubs = slices.DeleteFunc(p.stubs, func(page *stubs.Page) bool { return !isPrivateMemory(saved[p].Memory, page.Address) })
-		if err := c.saveContents(spaces[p], spaces[p.parent]); err != nil {
-			return nil, fmt.Errorf("memory of process %d: %w", saved[p].Pid, err)
-		}
+	if err := c.saveMemory(spaces); err != nil {
+		return nil, err
 	}
 	if c.count != nil {
 		c.state.CountedBytes = max(less(c.count.total(), s.UnsharedBytes()), 1)
@@ -348,10 +342,35 @@ func (q *question) ask(t *thread, scratch *tracee.Scratch) error {
 	if err := scratch.Run(t.Thread, &q.Batch); err != nil {
 		return err
 	}
+	return q.hear()
+}
+
+func (q *question) hear() error {
 	for _, answer := range q.answers {
 		if err := answer(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// askThreads asks several of one process at once.
+func (c *capture) askThreads(threads []*thread, out []*state.Thread, scratch *tracee.Scratch) error {
+	for some := range slices.Chunk(threads, sideBySide) {
+		questions, jobs := make([]question, len(some)), make([]tracee.Job, len(some))
+		for i, t := range some {
+			c.askThread(&questions[i], t, out[i])
+			jobs[i] = tracee.Job{Thread: t.Thread, Scratch: scratch, Batch: &questions[i].Batch}
+		}
+		if _, err := tracee.RunAll(jobs); err != nil {
+			return err
+		}
+		for i := range questions {
+			if err := questions[i].hear(); err != nil {
+				return err
+			}
+		}
+		out = out[len(some):]
 	}
 	return nil
 }
@@ -410,12 +429,8 @@ func (c *capture) saveProcess(p *frozenProcess, smaps allMappings, out *state.Pr
 			return nil, err
 		}
 	}
-	for i, t := range p.threads[1:] {
-		q := new(question)
-		c.askThread(q, t, out.Threads[1+i])
-		if err := q.ask(t, scratch); err != nil {
-			return nil, err
-		}
+	if err := c.askThreads(p.threads[1:], out.Threads[1:], scratch); err != nil {
+		return nil, err
 	}
 	q := new(question)
 	c.askThread(q, leader, out.Threads[0])
