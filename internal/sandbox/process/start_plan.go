@@ -36,6 +36,7 @@ func (s *Sandbox) planStart(n *notice, searcher *searcher) (*detour, error) {
 		return nil, err
 	}
 	var pages, jumps []stubs.Write
+	var giveBack []func()
 	for _, c := range withoutLoader(code, caller) {
 		template, err := templateOf(c)
 		switch {
@@ -55,12 +56,14 @@ func (s *Sandbox) planStart(n *notice, searcher *searcher) (*detour, error) {
 			return nil, err
 		}
 		pages, jumps = append(pages, plan[0]), append(jumps, plan[1:]...)
+		giveBack = append(giveBack, func() { template.GiveBack(plan) })
 	}
 	if pages == nil {
 		return nil, nil //nolint:nilnil // see above
 	}
 	// The pages come first, so that no jump is written if they could not be mapped.
 	d := &detour{call: call{nr: int(n.nr), args: n.args, ip: n.ip}, code: stubs.Detour(n.nr, n.args, pages), plan: append(pages, jumps...)}
+	d.giveBack = giveBack
 	for _, w := range d.plan {
 		d.weight += len(w.Data)
 	}

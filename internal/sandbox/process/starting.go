@@ -35,6 +35,7 @@ type detour struct {
 	call           call
 	code, original []byte
 	plan           []stubs.Write
+	giveBack       []func() // the plan's buffers
 	weight         int
 }
 
@@ -137,6 +138,11 @@ func (s *Sandbox) answerStart(n *notice, searcher *searcher) bool {
 		slog.Debug("a program starts without stubs", "thread", tid, "error", err)
 	}
 	n.proceed()
+	if d != nil {
+		for _, giveBack := range d.giveBack {
+			giveBack()
+		}
+	}
 	return true
 }
 

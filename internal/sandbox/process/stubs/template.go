@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,6 +19,8 @@ type Template struct {
 	changes []change
 	// spans are the parts of the mapping that hold the changes: no more pages than those, in as few pieces as may be.
 	spans []extent
+	// spare has plans that were given back. Making each anew was most of the daemon's garbage at an exec.
+	spare sync.Pool
 }
 
 // A change is to the bytes at an offset in the mapping. One that is a jump holds the distance to its stub.
@@ -118,8 +121,9 @@ func (t *Template) Place(code, pages, device uint64, disk Disk, read func([]Writ
 		fits = fits && distance == int64(int32(distance))
 		le.PutUint32(field, uint32(distance))
 	}
-	plan := make([]Write, 1, 1+len(t.spans))
-	plan[0] = Write{pages, bytes.Clone(t.pages)}
+	plan := t.blankPlan()
+	plan[0].Address = pages
+	copy(plan[0].Data, t.pages)
 	header := Header(&Page{BirthDevice: device, Edition: uint32(Second)}, disk, Used{})
 	for at := 0; at < len(t.pages); at += int(Second.size()) {
 		copy(plan[0].Data[at:], header)
@@ -127,8 +131,8 @@ func (t *Template) Place(code, pages, device uint64, disk Disk, read func([]Writ
 	for _, at := range t.outward {
 		add(plan[0].Data[at:], -shift)
 	}
-	for _, span := range t.spans {
-		plan = append(plan, Write{code + span.start, make([]byte, span.end-span.start)})
+	for i, span := range t.spans {
+		plan[1+i].Address = code + span.start
 	}
 	if err := read(plan[1:]); err != nil {
 		return nil, err
@@ -152,6 +156,20 @@ func (t *Template) Place(code, pages, device uint64, disk Disk, read func([]Writ
 	}
 	return plan, nil
 }
+
+func (t *Template) blankPlan() []Write {
+	if plan, ok := t.spare.Get().(*[]Write); ok {
+		return *plan
+	}
+	plan := []Write{{Data: make([]byte, len(t.pages))}}
+	for _, span := range t.spans {
+		plan = append(plan, Write{Data: make([]byte, span.end-span.start)})
+	}
+	return plan
+}
+
+// GiveBack takes what Place returned, once nothing uses it. The next Place overwrites every byte.
+func (t *Template) GiveBack(plan []Write) { t.spare.Put(&plan) }
 
 // Keeps reports whether the system call that ends at an offset in the mapping stays where it is.
 func (t *Template) Keeps(offset uint64) bool {
