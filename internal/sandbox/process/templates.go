@@ -25,9 +25,9 @@ const (
 	// Processes that were forked at different times need several templates of one area. maxTallied bounds the hashes
 	// that are gone through to find those.
 	maxTallied = 16 * maxHashed
-	// Every process is cloned with every template, at the cost of copying some pages. So beyond the freeGroups that
-	// repeat most, areas must repeat leastForEach for each process of the sandbox.
-	freeGroups, leastForEach = 32, 4 * pageSize
+	// Every process is cloned with every template, which costs as much as copying some pages. So beyond the freeGroups that
+	// repeat most, areas must repeat leastForEach for each process of the sandbox. At most mostForgone is copied for that reason.
+	freeGroups, leastForEach, mostForgone = 32, 4 * pageSize, 16 << 20
 )
 
 // A template is a mapping in init, which stands for some places of its users.
@@ -115,7 +115,8 @@ type candidate struct {
 	bytes         uint64
 }
 
-func (r *restorer) candidates(layouts map[int32]*layout) (all []candidate) {
+// candidates also returns the size of what the groups repeat that are not worth it.
+func (r *restorer) candidates(layouts map[int32]*layout) (all []candidate, forgone uint64) {
 	var total uint64
 	for _, group := range r.alikeAreas(layouts) {
 		repeated, bytes := repeatedPages(group)
@@ -125,18 +126,20 @@ func (r *restorer) candidates(layouts map[int32]*layout) (all []candidate) {
 		}
 	}
 	if total <= leastRepeated {
-		return nil
+		return nil, 0
 	}
 	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Compare(b.bytes, a.bytes) })
-	for len(all) > freeGroups && all[len(all)-1].bytes < leastForEach*uint64(len(layouts)) {
-		all = all[:len(all)-1]
+	for len(all) > freeGroups && all[len(all)-1].bytes < min(leastForEach*uint64(len(layouts)), mostForgone-forgone) {
+		all, forgone = all[:len(all)-1], forgone+all[len(all)-1].bytes
 	}
-	return all
+	return all, forgone
 }
 
 // planTemplates reads what may be shared, and gives c the templates for it.
 func (r *restorer) planTemplates(c *copyPlan) error {
-	for left := r.candidates(c.layouts); len(left) > 0; {
+	left, forgone := r.candidates(c.layouts)
+	c.alikeCopies = int(forgone / pageSize) // unread, and so given the benefit of the doubt
+	for len(left) > 0 {
 		var chores []chore
 		var taken int
 		for bytes := uint64(0); taken < len(left) && bytes < maxHashed*pageSize/16; taken++ {
