@@ -58,6 +58,9 @@ Of the 0.66 ms, the daemon's profile has 0.44: 0.11 to write 19 pages of glibc a
 The other 0.22 is outside it, probably in waking each side twice and in freeing the copies. The prototype's 0.1 ms had one notice, a third of the pages, and checked nothing before it wrote.
 Each process holds those 21 pages, 84 KiB, and a restore writes more of them than before. The main job was not timed.
 
+Using an earlier `exec`'s buffers took `true` from 1.56, 1.36 and 1.43 ms to 1.48, 1.34 and 1.41, in alternating runs on five idle cores. That is within the noise; it spares the daemon most of its garbage at an `exec`.
+Go's `sysmon` was a fifth of the daemon's time in that loop, on a busy machine.
+
 What is left to try:
 - Have the detour map the patched pages from a file that the host shares, which needs no second notice, copy or check. Captures would have to know that file.
 - Leave the five pages that only have the calls on affinity to `answered.go`. That gives up part of KN-15.
