@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -52,22 +53,28 @@ func (r *restorer) copyIn(pid int, blob snapshot.Blob, l *layout, deltas []pager
 	})...)
 }
 
-// readPages passes pages of a blob to use, a part in each chore.
+// readPages passes pages of a blob to use, in parts.
 func (r *restorer) readPages(blob snapshot.Blob, where pages, use func(part pages, data []byte) error) (chores []chore) {
 	reader := r.options.Reader
 	if r.options.Occasion == Forking && where.bytes() <= resumeLoadBudget {
 		reader = snapshot.Retaining(reader) // each sibling would unpack the same chunks
 	}
-	for part := range where.batches(256<<10, 16) {
+	const partSize, partRuns, mostChores = 256 << 10, 16, 256
+	for share := range where.batches((where.bytes()/(partSize*mostChores)+1)*partSize, partRuns) {
 		chores = append(chores, func(ctx context.Context) error {
-			data, free := borrowBuffer(bufferSize)
+			buffer, free := borrowBuffer(bufferSize)
 			defer free()
-			data = data[:part.bytes()]
-			if _, err := (snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(part.ranges())}).ReadAt(ctx, reader, data, 0); err != nil {
-				return fmt.Errorf("reading memory at %#x: %w", part[0].Start, err)
+			for part := range share.batches(partSize, partRuns) {
+				data := buffer[:part.bytes()]
+				if _, err := (snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(part.ranges())}).ReadAt(ctx, reader, data, 0); err != nil {
+					return fmt.Errorf("reading memory at %#x: %w", part[0].Start, err)
+				}
+				snapshot.NoteProgress(ctx)
+				if err := cmp.Or(use(part, data), ctx.Err()); err != nil {
+					return err
+				}
 			}
-			snapshot.NoteProgress(ctx)
-			return use(part, data)
+			return nil
 		})
 	}
 	return chores

@@ -18,7 +18,7 @@ import (
 // is ever changed. It holds no page of memory and no location in the store, and is never stored.
 type plan struct {
 	state *state.State
-	// bare is state without its large parts: the processes' memory, and the searched files.
+	// bare is state without its large parts: the processes' memory, and the searched files. It is nil if one restore has the plan to itself.
 	bare        *state.State
 	steps       []step
 	layouts     map[int32]*layout
@@ -34,14 +34,17 @@ type planKey struct {
 	occasion Occasion
 }
 
+// largestShared bounds the state of a plan that is kept, and of all together.
+const largestShared = 2 << 20
+
 var plans = otter.Must(&otter.Options[planKey, func() (*plan, error)]{
-	MaximumWeight:    32 << 20,
-	Weigher:          func(key planKey, _ func() (*plan, error)) uint32 { return uint32(16 * min(key.size, 1<<24)) },
+	MaximumWeight:    16 * largestShared,
+	Weigher:          func(key planKey, _ func() (*plan, error)) uint32 { return uint32(16 * key.size) },
 	ExpiryCalculator: otter.ExpiryAccessing[planKey, func() (*plan, error)](time.Minute),
 })
 
 func planOf(image *Image, occasion Occasion) (*plan, error) {
-	if occasion == Waking { // nobody else has that Image
+	if occasion == Waking || len(image.State) > largestShared { // a parked sandbox's Image is its own
 		return newPlan(image, occasion)
 	}
 	sum := sha256.New()
@@ -51,7 +54,13 @@ func planOf(image *Image, occasion Occasion) (*plan, error) {
 		sum.Write(hash[:])
 	}
 	key := planKey{[sha256.Size]byte(sum.Sum(nil)), len(image.State), occasion}
-	made, _ := plans.SetIfAbsent(key, sync.OnceValues(func() (*plan, error) { return newPlan(image, occasion) }))
+	made, _ := plans.SetIfAbsent(key, sync.OnceValues(func() (*plan, error) {
+		p, err := newPlan(image, occasion)
+		if err == nil {
+			p.bare = bareCopy(p.state)
+		}
+		return p, err
+	}))
 	return made()
 }
 
@@ -74,7 +83,7 @@ func newPlan(image *Image, occasion Occasion) (*plan, error) {
 		}
 		p.used = append(p.used, own...)
 	}
-	p.used, p.bare = p.used.union(nil), bareCopy(saved)
+	p.used = p.used.union(nil)
 	return p, nil
 }
 
@@ -90,7 +99,10 @@ func bareCopy(saved *state.State) *state.State {
 
 // stateFor returns a state whose small parts one restore may change. capabilities are those that its programs may hold.
 func (p *plan) stateFor(capabilities uint64) (*state.State, error) {
-	own := proto.CloneOf(p.bare)
+	own := p.state
+	if p.bare != nil {
+		own = proto.CloneOf(p.bare)
+	}
 	own.Searched = p.state.Searched
 	for i, process := range own.Processes {
 		process.Memory = p.state.Processes[i].Memory
