@@ -137,12 +137,13 @@ type Runtime struct {
 	deny      []netip.Prefix
 }
 
-// poolSize is how many jails and disks to keep ready: at least one group of siblings, unless the host is very small. Jails take
+// poolSize is how many jails to keep ready: at least one group of siblings, unless the host is very small. Jails take
 // memory under the ceiling, and a sandbox alone beside them must still reach its own limit before it is frozen.
+// Disks are used again, so half as many do.
 func poolSize(ceiling uint64) int {
 	const jailBytes = 512 << 10 // about 340 KiB on 32 cores
 	fitting := (freezeAbove - releaseBelow) * float64(ceiling) / jailBytes
-	return int(min(float64(max(4*runtime.NumCPU(), 16)), 48, fitting))
+	return int(min(float64(max(8*runtime.NumCPU(), 16)), 96, fitting))
 }
 
 // NewRuntime kills whatever an earlier Runtime left beneath the ceiling, and starts a new one.
@@ -159,7 +160,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		return nil, err
 	}
 	disks, err := disk.NewPool(disk.Config{
-		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(ready, 1),
+		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(min(ready, 16), ready/2, 1),
 	})
 	if err != nil {
 		return nil, errors.Join(err, jails.Close())

@@ -62,7 +62,8 @@ type Factory struct {
 	closed     bool
 
 	ready   chan *Jail
-	wanted  chan struct{} // one token for each jail that the pool lacks
+	wanted  chan time.Time // for each jail that the pool lacks, when it was taken
+	low     chan struct{}  // see awaitLull
 	stop    context.CancelFunc
 	fillers sync.WaitGroup
 }
@@ -88,8 +89,8 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	}
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // never fails
-	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan struct{}, cfg.Pool)}
-	f.notify = cfg.Notify
+	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan time.Time, cfg.Pool)}
+	f.notify, f.low = cfg.Notify, make(chan struct{}, poolFillers)
 	f.quotas.wanted = map[*cgroup.Group]float64{}
 	// No group has the name of one that an earlier Factory made, and whose jail may still be closing.
 	f.serial.Store(uint64(time.Now().UnixMicro()))
@@ -107,7 +108,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 		return nil, err
 	}
 	for range cfg.Pool {
-		f.wanted <- struct{}{}
+		f.wanted <- time.Time{}
 	}
 	for range poolFillers {
 		f.fillers.Go(func() { f.fill(background) })
@@ -255,7 +256,8 @@ func (t *table) setLimit(resource int, soft, hard uint64) *record {
 func (f *Factory) fill(ctx context.Context) {
 	for {
 		select {
-		case <-f.wanted:
+		case taken := <-f.wanted:
+			f.awaitLull(taken)
 		case <-ctx.Done():
 			return
 		}
@@ -264,7 +266,7 @@ func (f *Factory) fill(ctx context.Context) {
 			f.ready <- j
 			continue
 		}
-		f.wanted <- struct{}{}
+		f.wanted <- time.Time{}
 		select {
 		case <-time.After(time.Second):
 			slog.Warn("cannot refill the pool of jails", "err", err)
@@ -274,11 +276,33 @@ func (f *Factory) fill(ctx context.Context) {
 	}
 }
 
+// refillAfter is about how long a group of siblings takes to start and answer. See journal/overlapping-waits.md.
+const refillAfter = 100 * time.Millisecond
+
+func (f *Factory) isLow() bool { return len(f.ready) < cap(f.ready)/2 }
+
+// awaitLull leaves the cores to a sandbox that has just taken a jail, unless the pool runs low.
+func (f *Factory) awaitLull(taken time.Time) {
+	for lull := time.After(refillAfter - time.Since(taken)); !f.isLow(); {
+		select {
+		case <-lull:
+			return
+		case <-f.low:
+		}
+	}
+}
+
 // take returns an empty jail, from the pool if it has one.
 func (f *Factory) take(ctx context.Context) (*Jail, error) {
 	select {
 	case j := <-f.ready:
-		f.wanted <- struct{}{}
+		f.wanted <- time.Now()
+		if f.isLow() {
+			select {
+			case f.low <- struct{}{}:
+			default:
+			}
+		}
 		if j.locksCores || !hostTakesCores() {
 			return j, nil
 		}
