@@ -66,6 +66,8 @@ func (m *monkey) step() {
 	check(fs.WalkDir(os.DirFS(m.box.path("")), ".", func(name string, e fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
+		case name == repository:
+			return fs.SkipDir
 		case e.IsDir():
 			dirs = append(dirs, name)
 		case e.Type().IsRegular():

@@ -25,7 +25,10 @@ type attachment struct {
 	top    *listing      // has the one entry that name shows
 	// below are its shared layers, which count it as a user while it is open.
 	// They close after it, so they are also dropped after it.
-	below    []*attachment
+	below []*attachment
+	// base is the one among them that is a relative's own layer, if any, and merged is as difference.entries.
+	base     *attachment
+	merged   int
 	listings map[*listing]*directory // with one directory that has shown each
 	touched  workingSet
 	expected snapshot.FileSet // never changed, only replaced
@@ -63,23 +66,38 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 	if target.Layered {
 		views = fs.cut(top.Dir)
 	}
+	var d *difference
+	if views != nil {
+		d = fs.differ(views, packs)
+	}
 
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	a := fs.byTarget[target]
-	if a == nil && views == nil {
+	switch {
+	case a != nil:
+	case views == nil:
 		a = fs.addLocked(target, top, nil, packs)
-	} else if a == nil {
-		a = fs.addLocked(target, top, views[ownLayer].listing, packs)
-		for _, v := range views[ownLayer+1:] {
-			shared := Target{Volume: fs.volume, Value: v.key}
-			if fs.byTarget[shared] == nil {
-				fs.addLocked(shared, madeUp(""), v.listing, v.listing.packs())
-			}
-			a.below = append(a.below, fs.byTarget[shared])
-		}
+	case d != nil && fs.byTarget[d.base.target] == d.base: // or else that has been dropped meanwhile
+		views[ownLayer], views[orderLayer] = d.own, d.order
+		a = fs.addLayersLocked(target, top, views, packs)
+		a.base, a.merged, a.below = d.base, d.entries, slices.Insert(a.below, orderLayer-1, d.base)
+	default:
+		a = fs.addLayersLocked(target, top, views, packs)
 	}
 	return fs.openLocked(a), nil
+}
+
+func (fs *filesystem) addLayersLocked(target Target, top snapshot.Entry, views []view, packs []pack.ID) *attachment {
+	a := fs.addLocked(target, top, views[ownLayer].listing, packs)
+	for _, v := range views[ownLayer+1:] {
+		shared := Target{Volume: fs.volume, Value: v.key}
+		if fs.byTarget[shared] == nil {
+			fs.addLocked(shared, madeUp(""), v.listing, v.listing.packs())
+		}
+		a.below = append(a.below, fs.byTarget[shared])
+	}
+	return a
 }
 
 // addLocked makes an attachment that shows top, with the contents of a view if there is one.
@@ -207,6 +225,9 @@ func (a *attachment) own(l *listing, d *directory) {
 func (a *attachment) learners() []*attachment {
 	if a.below == nil {
 		return []*attachment{a}
+	}
+	if a.base != nil {
+		return []*attachment{a, a.below[localLayer-1], a.base}
 	}
 	return []*attachment{a, a.below[localLayer-1]}
 }

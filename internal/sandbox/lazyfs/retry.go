@@ -117,11 +117,15 @@ func (fs *filesystem) openSources(id uint64, limit int) (*node, []source) {
 
 func (fs *filesystem) report(n *node, stuck Stuck) {
 	fs.mu.Lock()
+	has := map[*attachment]bool{}
 	for _, src := range n.sources {
 		for _, a := range src.listing.owners {
-			if a.users > 0 && (n.dir == nil || n.dir.owner == a) {
-				stuck.Names = append(stuck.Names, path.Join(volumes[fs.volume].name, a.name))
-			}
+			has[a] = n.dir == nil || n.dir.owner == a
+		}
+	}
+	for _, a := range fs.byTarget {
+		if a.users > 0 && (has[a] || has[a.base]) {
+			stuck.Names = append(stuck.Names, path.Join(volumes[fs.volume].name, a.name))
 		}
 	}
 	fs.mu.Unlock()
