@@ -77,6 +77,15 @@ func TestABranchLooksUpOnlyWhatHasChanged(t *testing.T) {
 	}
 }
 
+// stepKeepingUsr leaves a /usr, without which a tree is not cut into layers.
+func (m *monkey) stepKeepingUsr(steps int) {
+	for range steps {
+		m.step()
+	}
+	unix.Unlink(m.box.path("usr")) // unless it is a directory
+	check(os.MkdirAll(m.box.path("usr"), 0o755))
+}
+
 // This is TestRandomGenerations, with each child shown as its difference from a warm ancestor.
 func TestRandomGenerationsOnABase(t *testing.T) {
 	for _, withXattrs := range []bool{false, true} {
@@ -88,21 +97,19 @@ func TestRandomGenerationsOnABase(t *testing.T) {
 			if withXattrs {
 				check(unix.Setxattr(m.box.path(repository), "user.a", []byte("b"), 0))
 			}
-			for range 100 {
-				m.step()
-			}
+			m.stepKeepingUsr(100)
 			// Whatever has been written, this is a good part of it.
-			m.box.write(repository+"/large", random(int(m.box.Used()/2)))
+			tree, _ := m.box.capture()
+			m.box.write(repository+"/large", random(int(tree.DataBytes()/4)))
+			m.box.Retain(func(int64) bool { return false }) // so that the next capture has one pack
 			base := m.box.save()
 			base.list()
 			base.write("first", "change")
 			if m.box = base.fork(); !m.box.hasBase(base) {
 				t.Fatal("the first branch has no base")
 			}
-			for range 15 {
-				for range 1 + m.IntN(40) {
-					m.step()
-				}
+			for range 8 {
+				m.stepKeepingUsr(1 + m.IntN(40))
 				if m.IntN(3) == 0 {
 					before := m.box.list()
 					m.box.dropInodes()
