@@ -1,7 +1,7 @@
 # The parts of a sandbox
 
 ## The problem
-`sandbox.Sandbox` had 180 methods in 31 files, and half of all commits met there. Its state was in eleven fields, and four operations shared one capture that five booleans steered.
+`sandbox.Sandbox` had 198 methods, and half of all commits met there. Its state was in eleven fields, and four operations shared one capture that five booleans steered.
 
 ## What was done
 - **`command`, `files` and `memlimit` are packages.** Each declares what it needs of its sandbox as an interface. A small type in `sandbox/for_*.go` implements that, so that `Sandbox` need not export its gate.
@@ -13,3 +13,7 @@
 ## What went wrong
 - Most tests of commands and limits need a whole sandbox, and so stayed in `sandbox`. They reach inside through `for_tests.go` in each part.
 - A test that counted the limiter's own kills was first given the count that has the kernel's too. It failed, as its program finds its limit by being killed.
+
+## Left
+`Sandbox` still has 177 methods, where the aim is 60: most of what moved was the table's. The next parts are the meter (`meter`, `look`, `agenda`, `blame`), the disk (`disk`, `room`, `idmap`),
+scratch and working sets (`compact`, `workingset`), the watchdog with the gate, and trials.

@@ -26,7 +26,7 @@ A dentry has one parent, so lazyfs cannot share a directory between trees. A rep
 | Before | 133, 129, 129 | 918, 946, 895 | 963, 955, 916 |
 | After | 143, 134, 129 | 124, 134, 116 | 147, 148, 124 |
 
-The slowest of each five resumes still took 457 to 756 ms, and one branch 409. The cause was not found.
+The slowest of each five resumes still took 457 to 756 ms, and one branch 409. So did the slowest fork before the change, at about 700. The cause was not found.
 
 ## What it costs, and leaves
 - A merged directory shows a link count of 1, as it did in the sandbox that changed it. Without a base it shows the stored one. So that count can now differ between hosts.
