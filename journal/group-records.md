@@ -30,3 +30,25 @@ A paused one stays, or compaction would take every group apart.
 
 **Checks.** `test/model/groups.pml` has seven planted bugs, and `simulate.sh` five more for `TestInterleavingsOfGroups`. Every simulation now checks after each write that one record owns each id.
 
+**Results.** `taskset -c 0-4 scale storm fill pause resume` on an idle machine: 300,000 on 400 paper hosts, three alternating runs of each.
+
+| | A record each, 6ec6d1db | Groups, c5f6c39f | Aim |
+|---|---|---|---|
+| Storm of 32,000, s | 2.93, 2.75, 2.07 | 1.23, 1.33, 1.82 | 1.2 |
+| Pause, s | 42.1, 37.4, 32.8 | 25.4, 23.6, 25.2 | 12 |
+| Resume, s | 28.7, 29.5, 27.5 | 21.6, 16.2, 16.6 | 10 |
+| CPU in a pause, s: etcd; hosts; gateway | 48-61; 80-108; 12-16 | 23-26; 71-76; 8-9 | |
+| CPU in a resume | 46-53; 63-69; 15-17 | 18-27; 45-62; 8-11 | |
+| Slowest renewal, s | 5.1, 2.5, 2.0 | 2.3, 2.3, 2.6 | |
+| Terms that ran out | 37, 0, 0 | 0, 0, 0 | |
+| etcd's bytes for a fork; in use at the end | 743; 702 MB | 85; 191 MB | 200 |
+
+At depth 200 a fork takes 393 to 404 bytes, where the aim was 400 (one run, with 32,000).
+
+The second commit also has placement's list of candidates cached, and other work on saves, witnesses and terms. One run each on four busy cores separates the groups from those:
+alone they took the pause from 81 to 27 s and the resume from 71 to 31, but 268,000 forks from 31 to 33. So the storm's gain is probably placement's; that was not measured alone.
+
+**What is left.** A host still opens, commits, closes and witnesses for every 32 sandboxes that it pauses, and claims and witnesses for each family that it resumes: about 20,000 and 17,000
+transactions beside the renewals. Uploads of 128 were not tried: a small upload commits only at its end, so a host of one core would save nothing for half a minute.
+Raising the witness and closing the upload inside the commit would halve the count without that cost. Even an etcd that cost nothing would miss the aims on this rig,
+where the hosts alone need 14 s of five cores for a pause. A destroy by label still writes a tombstone's index entry for each member, and took 30 s for 268,000 on four cores.

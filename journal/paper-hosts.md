@@ -1,39 +1,22 @@
-# Paper hosts: what they need from the host
+# Paper hosts
 
-**Status: not built.** This comes from reading the code at d1596c34. Nothing here was run.
+**The problem.** One machine should be able to load a real gateway, janitor and etcd with 300,000 sandboxes. A prototype did that with its own copy of `Start`, `Pause`,
+`Resume`, `Destroy` and `TakeSnapshot`, in 260 lines. Group records change just those calls, so the copy would have gone on measuring the old design.
 
-**The problem.** Paper hosts make a host's ledger calls and run nothing, so that one machine can load a real gateway, janitor and etcd with 300,000 sandboxes.
-The prototype has its own copy of `Start`, `Pause`, `Resume`, `Destroy` and `TakeSnapshot`, in 260 lines. Group records and commits for each host's wave
-change just those calls, so the copy would go on measuring the old design. It already leaves out reservations of storage and the spare uploads.
-It was not taken in. Paper hosts should be `host.Run` over a machine that does nothing, and that is more than a small hook.
-
-**What is in the way.** `host.Host` holds its machine as concrete types, and makes most of them itself, in `open`.
-
-| Part | What the host uses | What a paper host needs |
-|---|---|---|
-| `*sandbox.Runtime` | 15 methods, from 11 files | `Start` and `Class`. The rest say that all is well. |
-| `*sandbox.Sandbox`, embedded in `instance` | Over 30 methods | Capture, continue, destroy, sizes and `Exec`. Calls on files may refuse. |
-| `*sandbox.Capture` | `Root`, `Needs`, and `Release`, whose function is private | A constructor, and a real root of a few bytes, so that the host's own upload and the collector run. |
-| `*governor.Governor` | 24 methods. It reads three cgroups, and takes the concrete runtime and sandboxes. | One that admits everything and reports a steady load. |
-| `*lazyfs.Client` | 5 methods. The pulse waits for `Ping`. | One that answers at once. |
-| `*warden.Daemon` | The fence, the keeper and cgroups, inherited from the warden by one process | A fence for each host, with no warden. |
-
-Three more things assume one host in a process. Its queues and `Member.Cores` come from `runtime.NumCPU`, so the rig's cores would decide how each host batches.
-Its capture memory comes from the process's memory limit. And each host has a cache, a scratch directory, a disk probe and 12 loops, whose cost at 1,000 hosts is unknown.
-
-**The options.**
+**The options.** Only the last was built.
 
 | | Verdict |
 |---|---|
 | Take the copy as it is | No: it drifts at the first change that it is meant to measure. |
 | Real hosts with empty sandboxes | No: at 2 MiB an idle fork, 300,000 need 600 GiB. |
 | Replace packages at build time | No: a second copy of about 80 signatures, outside the usual build. |
-| An interface for each part, and a `Machine` that `Run` is given | Works, but the interfaces are as wide as the table above. |
-| Move the calls that change records into a package of their own, over a narrow interface | **Proposed.** Group records rewrite that code anyway. |
+| Move the calls that change records into a package of their own | First proposed, for its narrow interface. Dropped: saves, starts and terms were all being rewritten in those files. |
+| An interface for each part, and a `Machine` that the host is given | **Built** (`host/machine.go`, `test/scale`). The interfaces are wide, but no call changed, and a missing method fails the build. |
 
-**The proposed order.**
-1. Move the record-keeping of `box.go`, `life.go`, `pause.go`, `save.go`, `witness.go` and `storage.go` behind an interface that can reserve, start, capture, continue, destroy and report load.
-   Give it the number of cores and the fence. Change no behaviour, and run the fault tests: the package's invariants live in these files.
-2. Write the paper machine under `test/`, with the prototype's driver, which uses only the client.
-3. Test that a real host and a paper one make the same transactions and keys for one fork, pause and resume. That keeps them together.
-4. Measure again before changing the ledger. The prototype's 47 s, 35 s and 2.6 s leave out work that a real host does, so they are not this rig's baseline.
+A paper host is all of package `host`, with its loops, uploads, witnesses and cache. Its sandboxes save a real manifest of a few bytes. They take no commands.
+After a pause and a resume the driver lists everything, and checks each sandbox's state, generation and digest.
+
+**The wrong guess** was that such hosts would cost nothing. With 300,000 sandboxes and no calls, 400 of them take 1.0 core, and etcd 0.6 for their renewals and reads.
+A fifth of their part is the probe of the disk, and nearly as much is walking all boxes for the load and the reservation. In a pause they take more CPU than etcd does.
+On real machines that is spread over 400, so **this rig's seconds overstate the control plane's;** etcd's and the gateway's CPU are the better measure.
+The baseline is in [group records](group-records.md). A million on 1,000 hosts has not been run: by these figures they would use four cores when idle.
