@@ -29,6 +29,8 @@ with `make faults`. Every run is listed, with each promise that it found broken.
 | 667d70d | 955623 | 33 of the 42 | 1,421 | 108 | 57,709 | P1, P2 and P5 (RS-3: two programs read `EIO`, and were `Interrupted`), P12 and P56 (KN-4: a debugger), P27 (probably KN-34; see below), P32 (what DSK-11's fix has left, as WO-7 is: two sandboxes were `Corrupt`, as their scratch was damaged while they were parked or offloaded), P70 and P92 (KN-12). None is known to be new. **It was stopped for lack of time,** before its last proofs (P6, P34, P65). |
 | b159e53 | 324033 | all 42 | 1,837 | 147 | 74,004 | P1 (RS-3: a program read `EIO`, and was `Interrupted`), P12 and P56 (KN-4: a debugger), P22 (CHK-7), P70 and P92 (KN-12). None is new. |
 | 9fbd7b5 | 49860 | all 42 | 1,690 | 143 | 84,949 | P12 and P56 (KN-4: a debugger), P22 (CHK-7), P70 and P92 (KN-12). None is new. |
+| 7ca18e4b | 576771 | 5 of the 15 chosen, and most of a sixth | 774 | 4 | 11,647 | P12 and P56 (KN-4: a debugger). **P55,** 8 times, probably for [a real stall of the disk](check-of-the-growth.md). **It was stopped** when the machine's disk ran short. |
+| cb9a05f9 | 693272 | 8 | 447 | 37 | 7,385 | **P56,** once: before the first fault, a read was `Interrupted` as its host's disk did not answer. |
 
 Ten scenes and twenty programs were added for the bugs that the first 25 scenes missed, and the runs of 20b9ba7 show that they catch them. The bug behind a finding is inferred from the
 program and the error. **The scenes for MEM-3 and HO-3 did not show those bugs on 20b9ba7,** and MEM-7 and MEM-8 could not be told from MEM-1 there. Only their own tests hold them.
