@@ -41,7 +41,6 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/chunk"
-	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -74,8 +73,6 @@ type Config struct {
 	// Room returns how many bytes of private pages sandboxes may yet be given before they ask for them.
 	// Freezing a sandbox does not stop those, so it must allow for CopiedBytes.
 	Room func() uint64
-	// Compresses reports whether to compress pages that are offloaded now. By default that is while the disk is busy.
-	Compresses func() bool
 }
 
 // A Pager is safe for concurrent use.
@@ -117,9 +114,6 @@ func New(cfg Config) (*Pager, error) {
 	if cfg.Room == nil {
 		cfg.Room = func() uint64 { return math.MaxInt64 }
 	}
-	if cfg.Compresses == nil {
-		cfg.Compresses = pagecache.Busy
-	}
 	loaders := semaphore.NewWeighted(int64(max(2*runtime.NumCPU(), 8)))
 	return &Pager{cfg: cfg, device: device, shared: shared, loaders: loaders, bases: map[chunk.Hash]*base{}}, nil
 }
@@ -136,7 +130,7 @@ func (p *Pager) CopiedBytes() uint64 { return p.copiedBytes.Load() }
 // NewGroup returns the Group of a sandbox. fail is called, perhaps more than once and from any goroutine, when a
 // program waits for a page that cannot be had. The program waits until it is killed. fail must not wait for Close.
 func (p *Pager) NewGroup(fail func(error)) *Group {
-	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir, compresses: p.cfg.Compresses}}
+	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir}}
 	g.life, g.end = context.WithCancel(context.Background())
 	return g
 }

@@ -98,12 +98,12 @@ func TestDeltasGiveBackTheirPages(t *testing.T) {
 }
 
 func TestDamageToTheDiskIsFound(t *testing.T) {
-	d := &disk{dir: t.TempDir(), compresses: func() bool { return false }}
+	d := &disk{dir: t.TempDir()}
 	defer d.close()
 	data, giveBack := borrow(2)
 	defer giveBack()
 	copy(data, bytes.Repeat([]byte{1}, 2*pageSize))
-	slots, err := d.write(t.Context(), data, []uint64{0, pageSize})
+	slots, err := d.write(t.Context(), data)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,10 +111,10 @@ func TestDamageToTheDiskIsFound(t *testing.T) {
 	if _, err := unix.Pwrite(*d.fd, pageOf(data, 0), int64(slots[1])*pageSize); err != nil {
 		t.Fatal(err)
 	}
-	if err := d.read([]slotRead{{slot: slots[0], into: pageOf(data, 0)}}); err != nil || data[0] != 1 {
+	if err := d.read([]slotRead{{slots[0], pageOf(data, 0)}}); err != nil || data[0] != 1 {
 		t.Errorf("a whole page gave %v", err)
 	}
-	if err := d.read([]slotRead{{slot: slots[1], into: pageOf(data, 1)}}); !errors.Is(err, ErrDamaged) {
+	if err := d.read([]slotRead{{slots[1], pageOf(data, 1)}}); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a damaged page gave %v", err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,13 +52,7 @@ type world struct {
 }
 
 func newPager(t testing.TB, chunks snapshot.Reader) *pager.Pager {
-	// Tests meet both raw and compressed pages.
-	var compresses func() bool
-	if _, isTest := t.(*testing.T); isTest {
-		var runs atomic.Uint64
-		compresses = func() bool { return runs.Add(1)%2 == 1 }
-	}
-	p, err := pager.New(pager.Config{Dir: t.TempDir(), Chunks: chunks, Compresses: compresses})
+	p, err := pager.New(pager.Config{Dir: t.TempDir(), Chunks: chunks})
 	check(t, err)
 	t.Cleanup(func() { check(t, p.Close()) })
 	return p

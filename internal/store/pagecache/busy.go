@@ -15,7 +15,7 @@ const (
 
 var queue waitingLine
 
-// Busy reports whether it is worth spending cores to spare the disk.
+// Busy reports whether reads that may not be needed should be spared.
 func Busy() bool { return queue.change(0) }
 
 type waitingLine struct {
