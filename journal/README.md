@@ -43,6 +43,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Start times: a file mounted over `/proc/PID/stat`](start-times.md)
 - [Pauses that were refused: half-read listings, and debuggers](refused-pauses.md)
 - [The trial restore](trial-restore.md)
+- [The parts of a sandbox](parts-of-a-sandbox.md)
 - [A Python between its two looks](comparing-python.md) (replaced by [stubs.md](stubs.md))
 
 **Isolation**
@@ -79,6 +80,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Collection and compaction](collection-and-compaction.md)
 - [The soak, and what a second reader found](soak-and-review.md)
 - [What flaky tests were hiding](flaky-tests.md)
+- [Riding out etcd](riding-out-etcd.md); [files after a crash](salvage-after-a-crash.md); [a pause with a deadline](pause-with-a-deadline.md); [a gateway that hangs](hung-gateway.md)
 
 **Speed and scale**
 - [The gates on time, one by one](latency.md)
@@ -93,6 +95,9 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Placement and routing with many gateways](placement.md)
 - [Pausing and resuming 330,000 sandboxes](preemption.md)
 - [Thousands of sandboxes on one kernel](scale-kernel.md)
+- [A restore's plan](restore-plans.md); [overlapping waits](overlapping-waits.md); [warm branches](warm-branches.md)
+- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md) (taken out)
+- [One record for a group](group-records.md)
 
 **Adoption**
 - [Linux 6.12, and testing on a stock distribution](stock-machines.md)
@@ -101,6 +106,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Builds are a client of the public API](image-builds.md)
 - [Providers for Harbor and Inspect fork a prepared task](providers.md)
 - [The command log is part of a sandbox's state](command-log.md)
+- [Images by reference](images-by-reference.md); [a cloud's store and etcd](cloud-services.md)
 
 **Wrong answers and losses, by their causes**
 - [Stubs at `exec`](stubs-at-exec.md), and [an attempt to hide a copy's `ctime`](hidden-ctimes.md)
@@ -111,6 +117,11 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Unread input](unread-input.md); [a stop ends a call](a-stop-ends-a-call.md); [state that the kernel hides](state-the-kernel-hides.md)
 - [A cluster's level](cluster-level.md), and [the saves of earlier builds](earlier-saves.md)
 - [CI in lanes](ci-lanes.md); [an independent check of these cures](check-of-the-cures.md)
+- [Programs' own timers](own-timers.md); [a check of the changes after those](check-of-the-growth.md)
+
+**Runs**
+- [The promises and the fault tests](promise-runs.md), and [what broke each promise at 20b9ba7](promises-at-20b9ba7.md)
+- [The main job](main-job-runs.md); [beside offenders](neighbour-runs.md)
 
 ## Bugs
 Each `bug-*.md` is one bug: its ids, how it showed, its cause, its fix, its test, what the fix cost, and who tried to break it how. Unlike the

@@ -23,3 +23,8 @@ A slot stays used while a live bundle's bytes lie in it. A run that would shrink
 
 Reads fall less than writes, probably as each is rounded up to whole blocks. Zeros cost less to compress than text. A cap of 160 MiB/s did not slow this one sandbox, and did not make the disk count as busy.
 **The main job was not run on this change,** so its gain there, and how often it is on, are not known.
+
+## Taken out
+It is commit 6523d610, and 53747707 took it out. `TestOffloadsReuseTheirDisk` failed in CI, with 77 MB of disk for 37 MB of pages where twice is the bound.
+A bundle keeps its slots until its last page has been rewritten, and those count as used when the file decides whether to shrink. Counting them as free would mend that test,
+but not the bound: one live page can keep fourteen slots. Another try has to rewrite the live pages of bundles that are mostly dead.
