@@ -121,7 +121,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 
 **Runs**
 - [The promises and the fault tests](promise-runs.md), and [what broke each promise at 20b9ba7](promises-at-20b9ba7.md)
-- [The main job](main-job-runs.md); [beside offenders](neighbour-runs.md)
+- [The main job](main-job-runs.md); [real projects](bench-real.md); [beside offenders](neighbour-runs.md)
 
 ## Bugs
 Each `bug-*.md` is one bug: its ids, how it showed, its cause, its fix, its test, what the fix cost, and who tried to break it how. Unlike the
