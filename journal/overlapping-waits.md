@@ -31,3 +31,8 @@ The witness's gain shows when the resume returns, and is within the noise once i
 - **A lean command.** The daemon has about a third of a command's CPU. Of that, the notice of the `exec` is 19%, the command's end 10% (most of it reading cgroup files; `tidyLocked` is 3%), and the spawn 5%.
 - **The resume bundle.** One traced cold resume made 27 GETs: the manifest, two rounds of 7 and 11 for nodes and the working set, one more, and then 7 in a row during the command.
   A bundle would save the three rounds in the middle, about 10 ms of 90.
+
+## Snapshots that were refused for each other's trials
+After these changes `TestGreedyCapturesTogether` failed in CI, and three times of three alone: three to five of its thirteen snapshots were `Refused`. Each trial needed 106 MiB of the 191 that there were,
+so they went in turn, and one that had waited 2 s gave up. The uploads beside them probably lengthened that queue. The limit is for sandboxes that are stopped while they wait.
+A snapshot's is running, so a trial of one that will fit now waits its turn for up to a minute.

@@ -16,8 +16,8 @@ import (
 const (
 	// One part in trialReserve of a host's memory is kept for trials. It lies beyond what sandboxes may have, and under the hard limit.
 	trialReserve = 32
-	// trialQueue is how long a trial waits for others to end.
-	trialQueue = 2 * time.Second
+	// trialQueue is how long a trial waits for others to end. A snapshot's sandbox runs meanwhile, so that waits for up to snapshotQueue.
+	trialQueue, snapshotQueue = 2 * time.Second, time.Minute
 )
 
 var (
@@ -50,7 +50,11 @@ func (rt *Runtime) admitTrial(ctx context.Context, need trialRoom, kind trialKin
 			reserved = need.memory > 0 && claimed+need.memory <= reserve // a rollback does not know its need
 			break
 		}
-		if ctx.Err() != nil || time.Since(began) > trialQueue || claimed == 0 && need.memory > most {
+		patience := trialQueue
+		if kind == forSnapshot && need.memory <= most+claimed/2 { // what the others use has lowered most by half as much
+			patience = snapshotQueue
+		}
+		if ctx.Err() != nil || time.Since(began) > patience || claimed == 0 && need.memory > most {
 			return nil, false, errNoRoom
 		}
 	}
