@@ -50,3 +50,7 @@ A capture asks threads and scans page tables in the same way; that was not timed
   calls `madvise` and enters the same call again has blocked once, as has one that only our stop woke.
 - **Copying files up side by side.** Init opens them one after another, and that is most of the largest stage that is left.
 - The first answer is slow for another reason. Each first write to a file that some process has open stops all 120 threads, which was a sixth of all CPU.
+
+## Not every write is a chore
+Writing the stubs' headers from other goroutines passed every test here and on Linux 6.12. On Debian's 7.3, `make stock` failed: no sandbox of several processes could be restored, for `EIO` from `/proc/PID/mem`.
+A kernel can be built to override a page's protection only for the very thread that traces the process. Those writes are back on that thread. The figures above are from before that.

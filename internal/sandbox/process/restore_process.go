@@ -34,10 +34,12 @@ func (r *restorer) loadProcesses(c crew) error {
 				m.threads = append(m.threads, r.bearers[thread.Tid])
 			}
 		}
-		chores = append(chores, m.own(func(context.Context) error {
-			tid := m.threads[0].TID
-			return errors.Join(r.tellStubs(m.Process, m.task), mendExitWords(tid, m.Process), setProcNumbers(tid, m.Process))
-		})...)
+		// These write to pages that are protected, which some kernels let only the tracer's own thread do.
+		tid := m.threads[0].TID
+		if err := errors.Join(r.tellStubs(m.Process, m.task), mendExitWords(tid, m.Process)); err != nil {
+			return m.blame(err)
+		}
+		chores = append(chores, m.own(func(context.Context) error { return setProcNumbers(tid, m.Process) })...)
 	}
 	return doChores(r.ctx, chores)
 }

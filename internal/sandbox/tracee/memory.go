@@ -10,12 +10,13 @@ import (
 // PageSize is the size of a page.
 const PageSize = 4096
 
-// ReadMemory reads a little of the memory of a process, whatever its protection. It may be called from any goroutine.
+// ReadMemory reads a little of the memory of a process. It may be called from any goroutine, but some kernels let only
+// the tracer's override a page's protection.
 func ReadMemory(pid int, addr uint64, p []byte) error {
 	return transfer(pid, addr, p, unix.ProcessVMReadv, unix.Pread)
 }
 
-// WriteMemory writes the memory of a process, whatever its protection. It may be called from any goroutine.
+// WriteMemory writes the memory of a process, on the same terms as ReadMemory.
 func WriteMemory(pid int, addr uint64, p []byte) error {
 	return transfer(pid, addr, p, unix.ProcessVMWritev, unix.Pwrite)
 }
