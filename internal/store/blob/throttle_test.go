@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,12 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/time/rate"
 )
+
+// simulate is synctest.Test on one thread. Go 1.26's race detector crashes if two threads run a bubble's due timers at once.
+func simulate(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
 
 // A limitedStore is 30 ms away, and refuses what allow does not let through.
 type limitedStore struct {
@@ -45,7 +52,7 @@ func (s *limitedStore) read(ctx context.Context, t *testing.T, p *pace, readers,
 
 func TestHostsSlowDownToWhatTheStoreAllows(t *testing.T) {
 	for _, c := range []struct{ hosts, perSecond int }{{1, 14}, {1, 300}, {20, 280}} {
-		synctest.Test(t, func(t *testing.T) {
+		simulate(t, func(t *testing.T) {
 			defer time.Sleep(2 * throttleIdle)
 			const readers, times = 64, 10
 			store, began := &limitedStore{allow: rate.NewLimiter(rate.Limit(c.perSecond), c.perSecond/4).Allow}, time.Now()
@@ -64,7 +71,7 @@ func TestHostsSlowDownToWhatTheStoreAllows(t *testing.T) {
 }
 
 func TestAReaderThatWaitsGoesBeforeReadsAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		store, p := &limitedStore{allow: rate.NewLimiter(20, 5).Allow}, newReadPace()
 		go store.read(Optional(t.Context()), t, p, 500, 1)
@@ -76,7 +83,7 @@ func TestAReaderThatWaitsGoesBeforeReadsAhead(t *testing.T) {
 }
 
 func TestTheThrottleIsLiftedSoonAfterAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		defer time.Sleep(2 * throttleIdle)
 		const outage = 30 * time.Second
 		began := time.Now()
