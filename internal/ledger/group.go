@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
@@ -153,6 +154,26 @@ func spared(replies []kv.Reply) (records int, bytes int64) {
 		records, bytes = records+n, bytes+int64(n)<<(10+i/(GroupSize-1))
 	}
 	return records, bytes
+}
+
+// sparedBytes measures what spared returns. While there are few groups, listing them costs etcd less than sizeReads.
+func (l *Ledger) sparedBytes(ctx context.Context) (int64, error) {
+	res, err := l.try(ctx, 0, kv.Txn{Then: []kv.Op{kv.Prefix(groupSizePrefix).Keys().First(len(sizeReads))}}, time.Second)
+	if err != nil {
+		return 0, err
+	}
+	if listed := res.Replies[0]; listed.Count == len(listed.Pairs) {
+		res.Replies = make([]kv.Reply, len(sizeReads))
+		for _, p := range listed.Pairs {
+			if i := slices.IndexFunc(sizeReads, func(op kv.Op) bool { return strings.HasPrefix(p.Key, op.Key) }); i >= 0 {
+				res.Replies[i].Count++
+			}
+		}
+	} else if res, err = l.try(ctx, 0, kv.Txn{Then: sizeReads}, time.Second); err != nil {
+		return 0, err
+	}
+	_, bytes := spared(res.Replies)
+	return bytes, nil
 }
 
 // membersOn returns the ids of the named groups' members that an incarnation had at rev.

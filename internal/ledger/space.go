@@ -80,9 +80,9 @@ func (l *Ledger) WatchSpace(ctx context.Context) {
 }
 
 func (l *Ledger) measureWithGroups(ctx context.Context) {
-	if res, err := l.try(ctx, 0, kv.Txn{Then: sizeReads}, time.Second); err == nil { // or else the last figure stands
+	if bytes, err := l.sparedBytes(ctx); err == nil { // or else the last figure stands
 		l.space.mu.Lock()
-		_, l.space.spared = spared(res.Replies)
+		l.space.spared = bytes
 		l.space.mu.Unlock()
 	}
 	l.measureSpace(ctx)
