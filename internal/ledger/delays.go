@@ -31,14 +31,21 @@ func (l *Ledger) DelayForks(ctx context.Context, labels map[string]string) {
 }
 
 // Delays is a recent view of the calls to DelayForks that are under way.
-type Delays struct{ labels atomic.Pointer[[][]string] }
+type Delays struct {
+	labels atomic.Pointer[[][]string]
+	// unused counts the polls since Cover was last called.
+	unused atomic.Int64
+}
 
-// WatchDelays returns a view that is refreshed until ctx ends.
+// WatchDelays returns a view that is refreshed until ctx ends, but seldom while there are no forks.
 func (l *Ledger) WatchDelays(ctx context.Context) *Delays {
 	d := new(Delays)
 	d.labels.Store(new([][]string))
 	go func() {
 		for seen := map[int64]time.Time{}; sleep(ctx, DelayPoll) == nil && l.closed.Err() == nil; {
+			if n, rest := d.unused.Add(1), int64(delayLife/DelayPoll); n > rest && n%rest != 0 && len(seen) == 0 {
+				continue
+			}
 			reply, _ := l.readOne(ctx, kv.Prefix(delayPrefix)) // in doubt there are none
 			var labels [][]string
 			next := map[int64]time.Time{}
@@ -62,6 +69,7 @@ func (l *Ledger) WatchDelays(ctx context.Context) *Delays {
 
 // Cover reports whether a fork whose children have these labels should wait.
 func (d *Delays) Cover(labels map[string]string) bool {
+	d.unused.Store(0)
 	return slices.ContainsFunc(*d.labels.Load(), func(wanted []string) bool {
 		have := labelHashes(labels)
 		return !slices.ContainsFunc(wanted, func(hash string) bool { return !slices.Contains(have, hash) })
