@@ -27,3 +27,7 @@ Another offloaded 14 kinds of pool, which all held, and found by reading that th
 
 **Still open.** That lost time. On a host of 1 GiB, 12 workers that were forked after an offload each read 100 MiB 200 times. Left alone that took 0.4 s; offloaded, it ended as `CommandTimeout` after 60 s, on a loaded machine.
 No fix has been tried. `test_workers_that_read_offloaded_memory_again_and_again_are_not_scored` in [test_memory_and_clocks.py](../sdk/python/tests/bugs/test_memory_and_clocks.py) is expected to fail, under `make known`.
+
+**A sleep is enough.** With [the meter](one-meter.md), dropping the copies sets a command back, and any timer that falls due before it has caught up interrupts it. The drops of
+`test_workers_that_are_forked_after_an_offload_share_their_memory` take about 1.4 s on two cores, which is just what its workers' `sleep(5)` allows. It failed in CI on 2c9ba6be, and on shared cores in 3 runs of 5 on b26c0424.
+That form is now `test_workers_that_are_forked_after_an_offload_can_sleep`, marked with this bug. CI's form keeps the workers alive for as long with no timer, and still allows no loss, kill or interruption.

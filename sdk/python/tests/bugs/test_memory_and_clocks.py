@@ -195,10 +195,28 @@ print("still there" if any(old[::4096]) else "freed")"""
 
 
 def test_workers_that_are_forked_after_an_offload_share_their_memory(cluster):
-    program = """import hashlib
+    """All are alive for 5 s after the last has read the heap, and nothing sets a timer."""
+    workers = """(read, reading), (end, ending) = os.pipe(), os.pipe()
+def work(): os.close(ending); hashlib.sha1(heap); os.close(reading); os.read(end, 1); os._exit(0)
+workers = [os.fork() or work() for _ in range(12)]
+os.close(reading); os.read(read, 1)
+until = time.monotonic() + 5
+while time.monotonic() < until: pass
+os.close(ending)"""
+    fork_after_an_offload(cluster, workers)
+
+
+@pytest.mark.bug("HO-7", "after an offload: Interrupted", sometimes=True)
+def test_workers_that_are_forked_after_an_offload_can_sleep(cluster):
+    workers = "workers = [os.fork() or (hashlib.sha1(heap), time.sleep(5), os._exit(0)) for _ in range(12)]"
+    fork_after_an_offload(cluster, workers)
+
+
+def fork_after_an_offload(cluster, workers):
+    program = f"""import hashlib
 heap = os.urandom(100 << 20)
 midway()
-workers = [os.fork() or (hashlib.sha1(heap), time.sleep(5), os._exit(0)) for _ in range(12)]
+{workers}
 assert not any(os.waitpid(worker, 0)[1] for worker in workers)"""
     yard = cluster.start(memory="1GiB")
 
