@@ -16,6 +16,8 @@ type Activity struct {
 	// LastCall is when its last call ended, and ResidentSince when it last started or woke.
 	LastCall, ResidentSince time.Time
 	Priority                jail.Priority
+	// LastRan is when the meter last found that it had used CPU. That is at most about a second late.
+	LastRan time.Time
 }
 
 // Activity makes no system call.
@@ -23,6 +25,7 @@ func (s *Sandbox) Activity() Activity {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := Activity{Parked: s.run == nil, Waking: s.wakes > 0, InCall: s.calls > 0, LastCall: s.idleSince, ResidentSince: s.residentSince}
+	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
 	if s.run != nil {
 		a.Priority = s.run.jail.Priority()
 	}
