@@ -264,10 +264,22 @@ func (p *Policy) slotLimit() int {
 	case !p.usedLately(Low):
 	case p.sample.Runnable > 1:
 		return slots
-	case queued || p.usedLately(Emergency):
+	case p.usedLately(Emergency):
 		return 2 * slots
+	case queued:
+		return 2*slots + min(p.blockedSlots(), 2*slots)
 	}
 	return math.MaxInt
+}
+
+// blockedSlots counts the commands that wait for the disk. One that may not need it should not queue behind those while cores idle.
+func (p *Policy) blockedSlots() (count int) {
+	for _, r := range p.queue.slots {
+		if h := p.history[r.Sandbox]; h != nil && h.cpu.blocked {
+			count++
+		}
+	}
+	return count
 }
 
 // judgeHost judges a request that brings sandboxes, by everything but memory.
