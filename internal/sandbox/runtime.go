@@ -29,7 +29,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cpuclass"
@@ -164,7 +163,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	if err != nil {
 		return nil, errors.Join(err, jails.Close())
 	}
-	cfg.Files.OnCopyUp(func(up lazyfs.CopyUp, answer func(unix.Errno)) { process.ServeCopyUp(process.CopyUp(up), answer) })
+	serveCopyUps(cfg.Files, disks)
 	cfg.Files.OnFill(process.ServeFill)
 	cfg.Files.OnUsage(usageText)
 	limit := cfg.Ceiling.Ceiling()

@@ -36,6 +36,7 @@ func (d *Disk) Footprint() (f Footprint) {
 		f.Dirty = blocks * blockSize
 		f.Owed = max(f.Owed, f.Dirty) // new data need not land where deleted data lay
 	}
+	f.Owed += min(d.upper.cloned.Load(), f.Taken) // a write to a shared block takes a new one
 	return f
 }
 

@@ -51,6 +51,7 @@ type Pool struct {
 	discarding chan struct{} // unmounts under way, each of which takes a thread
 	background sync.WaitGroup
 	reads      *readLog
+	originals  *originals // may be nil
 
 	mu     sync.Mutex
 	stocks []*stock // least recently used first
@@ -100,6 +101,7 @@ func NewPool(config Config) (*Pool, error) {
 		mounts:     mounts,
 		config:     config,
 		reads:      newReadLog(),
+		originals:  newOriginals(config),
 		workers:    make(chan struct{}, runtime.GOMAXPROCS(0)),
 		discarding: make(chan struct{}, 8),
 	}, nil
@@ -164,7 +166,7 @@ func (p *Pool) make(s *stock) (*upper, error) {
 		p.stocks = slices.DeleteFunc(p.stocks, func(other *stock) bool { return other == s })
 		return nil, err
 	}
-	u, err := newUpper(p.config.Dir, p.mounts, t)
+	u, err := newUpper(p.config.Dir, p.mounts, t, p.Clones())
 	if err == nil {
 		p.reads.watch(u)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -93,19 +94,39 @@ func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 		return err
 	}
 	defer upper.Close()
-	if err = d.copyData(ctx, upper, data); err != nil {
-		// That only gives the room back.
-		_ = unix.Fallocate(int(upper.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, st.Size)
+	empty := func() error {
+		return unix.Fallocate(int(upper.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, wholeBlocks(st.Size))
+	}
+	if err = d.fillIn(ctx, upper, data, empty); err != nil {
+		_ = empty() // that only gives the room back
 	}
 	return errors.Join(err, unix.UtimesNano(fdPath(found), []unix.Timespec{st.Atim, st.Mtim}))
 }
 
-func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) error {
+// fillIn clones the data if it can, and else copies it.
+func (d *Disk) fillIn(ctx context.Context, to *os.File, data snapshot.Blob, empty func() error) error {
+	d.mu.RLock()
+	u := d.upper // which is not used again while we have a file of it open
+	d.mu.RUnlock()
+	if original := d.pool.originals.find(data); original != nil && u != nil {
+		err := u.clone(to, original, data.Size())
+		if err == nil {
+			return nil
+		}
+		slog.Info("disk: a large file is copied, as it could not be cloned", "err", err)
+		if err := empty(); err != nil {
+			return err
+		}
+	}
+	return copyData(ctx, d.pool.config.Chunks, to, data)
+}
+
+func copyData(ctx context.Context, chunks snapshot.Reader, to *os.File, data snapshot.Blob) error {
 	// The pages are charged to the daemon, so it does not let many gather.
 	const window, mostCached = 128 << 20, 32 << 20
 	for start := int64(0); start < data.Size(); start += window {
 		var err error
-		if start, err = d.copyWindow(ctx, to, data, start, window); err != nil {
+		if start, err = copyWindow(ctx, chunks, to, data, start, window); err != nil {
 			return fmt.Errorf("copying a sparse file: %w", err)
 		}
 		var cached unix.Cachestat_t
@@ -118,12 +139,11 @@ func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) er
 }
 
 // copyWindow copies size bytes from the first data after from, and returns where that was.
-func (d *Disk) copyWindow(ctx context.Context, to *os.File, data snapshot.Blob, from, size int64) (int64, error) {
+func copyWindow(ctx context.Context, chunks snapshot.Reader, to *os.File, data snapshot.Blob, from, size int64) (int64, error) {
 	// The waiting thread cannot be killed. If the store is down, it had better wait in a copy of its own.
 	const patience, readers = 30 * time.Second, 8
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	chunks := d.pool.config.Chunks
 	start, err := data.NextData(ctx, chunks, from)
 	if err != nil {
 		return 0, err

@@ -35,9 +35,11 @@ type upper struct {
 	shrunk    atomic.Bool
 	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
+	cloning   sync.Mutex
+	cloned    atomic.Uint64 // bytes
 }
 
-func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error) {
+func newUpper(dir string, mounts mountPoints, t *template, clones bool) (_ *upper, err error) {
 	image, err := t.copyTo(dir)
 	if err != nil {
 		return nil, err
@@ -56,10 +58,16 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 	if err := unix.Fstat(loop, &node); err != nil {
 		return nil, fmt.Errorf("loop device: %w", err)
 	}
-	mount, err := mountDetached("ext4", "source="+fdPath(loop),
+	options := []string{
+		"source=" + fdPath(loop),
 		// Nothing here outlives a crash, and most of it is never read or written.
 		"nobarrier", "noauto_da_alloc", "noinit_itable", "no_prefetch_block_bitmaps", "noblock_validity", "nombcache",
-		"inode_readahead_blks=0", "errors=remount-ro")
+		"inode_readahead_blks=0", "errors=remount-ro",
+	}
+	if clones { // see allocateWritten
+		options = append(options, "dioread_lock")
+	}
+	mount, err := mountDetached("ext4", options...)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,8 @@ type CopyUp struct {
 	Sparse bool
 	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
 	Early bool
+	// Data is a snapshot.Blob, if the file is large and the client has asked for that. A Fill will then follow too.
+	Data []byte
 }
 
 // A Fill offers the client to copy the data of a sparse or bare file itself, while the thread that is copying it up waits.
@@ -117,18 +119,21 @@ func (c *controller) Judged(v Verdict, _ *struct{}) error {
 // beginCopy is called for the first seek of a copy-up.
 func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	var fill *Fill
-	var sparse bool
+	var up CopyUp
 	bare := fs.watchOf(req.NodeId).bare
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		fs.watchCopy(req.NodeId, e.Data.DataBytes())
+		if fs.isWorthCloning(e) {
+			up.Data = e.Data.Marshal()
+		}
 		// Overlayfs, unlike the client, changes the mtime of a bare file as it copies the data.
-		if sparse = needsFill(req, e); sparse || bare {
+		if up.Sparse = needsFill(req, e); up.Sparse || bare || up.Data != nil {
 			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
 		}
 		return nil
 	})
 	if status.Ok() {
-		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse})
+		status = fs.announceCopyUp(req, up)
 	}
 	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.
 	if status.Ok() && fill != nil {

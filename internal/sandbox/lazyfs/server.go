@@ -28,8 +28,9 @@ type server struct {
 	upcalls  chan Upcall
 	clientID atomic.Int64 // the client's pid
 
-	lastToken atomic.Uint64
-	verdicts  sync.Map // of chan unix.Errno, by token
+	lastToken   atomic.Uint64
+	offersLarge atomic.Bool
+	verdicts    sync.Map // of chan unix.Errno, by token
 	// Pieces are warmed a few at a time: those that a program is on its way to, the rest, and those of small files.
 	wantedSlots, idleSlots, fileSlots chan struct{}
 
