@@ -9,6 +9,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [The runtime: native processes](runtime.md)
 - [Engines: Ceph behind plain S3, and etcd](engines.md)
 - [How the benchmark knows the right answer, and what it counts](benchmark.md)
+- [What is left to try](what-is-left.md)
 
 **Snapshots and storage**
 - [The snapshot format](snapshot-format.md)
@@ -96,7 +97,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Pausing and resuming 330,000 sandboxes](preemption.md)
 - [Thousands of sandboxes on one kernel](scale-kernel.md)
 - [A restore's plan](restore-plans.md); [overlapping waits](overlapping-waits.md); [warm branches](warm-branches.md)
-- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md) (taken out)
+- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md) (taken out); [cloned files](cloned-files.md) (not in the tree)
 - [One record for a group](group-records.md)
 
 **Adoption**

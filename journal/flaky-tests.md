@@ -283,3 +283,7 @@ All four were faults of the system, and none of those tests has changed.
 
 ## Two failures of CI on b947dcb8, at a load of 100 to 160
 `CopiesAreDroppedInTime` and `gathered_transfers` failed. Both were [the system's](bug-late-on-a-crowded-machine.md), and are fixed. The tests have not changed.
+
+## The race detector, in a simulation
+`TestHostsSlowDownToWhatTheStoreAllows` died in CI with a `SIGSEGV` inside `timer.maybeRunChan`, and alone with a failed check of ThreadSanitizer. Go 1.26 runs all timers of a `synctest` bubble
+under one context of the race detector, also from two threads at once. The throttle's three simulations now run on one thread, and passed 36 times. Other `synctest` tests have far fewer timers, but could meet it too.

@@ -95,3 +95,9 @@ We know of no packaged program that meets the other rows. Each keeps its marked 
 | KN-17, UC-1 | `ETXTBSY` for a first write to a file that is mapped shared, under a debugger, in `posix_spawn`, or by a reader at its limits | An explicit error. Such a reader used to be killed; a trial of its renewal now comes before the copy, unless the writer is the API. Only its tracer can make calls in a traced process, and the parent of a `vfork` cannot stop. |
 | TC-8 | `SIGXFSZ` at a first write under a debugger; a zombie's bit for a core | No cure: the kernel holds the copy against the thread, whose call only its tracer can call off, and no call sets that bit. |
 | GM-1, GM-2 | A capture fails behind a fill of over 10 s | An explicit error, and the sandbox runs on. |
+
+## Kernels that let only a tracer write code
+**STK-1, open.** The detour is written through `/proc/PID/mem` with no ptrace, which `proc_mem.force_override=ptrace` forbids. We took that for a rare setting. But the 7.3.11 kernel of `make stock`, which is Debian's,
+is built with `CONFIG_PROC_MEM_FORCE_PTRACE`; its 6.12 is not. A [restore](restore-plans.md#not-every-write-is-a-chore) met `EIO` there for such a write.
+That programs there lack their stubs follows from the code, and has not been observed: `make stock` does not ask, and neither does `doctor`. There is no marked test.
+To try: a short ptrace on those kernels, at 2.5 ms an `exec`, or a host that refuses to start and names the setting.
