@@ -31,3 +31,4 @@ No fix has been tried. `test_workers_that_read_offloaded_memory_again_and_again_
 **A sleep is enough.** With [the meter](one-meter.md), dropping the copies sets a command back, and any timer that falls due before it has caught up interrupts it. The drops of
 `test_workers_that_are_forked_after_an_offload_share_their_memory` take about 1.4 s on two cores, which is just what its workers' `sleep(5)` allows. It failed in CI on 2c9ba6be, and on shared cores in 3 runs of 5 on b26c0424.
 That form is now `test_workers_that_are_forked_after_an_offload_can_sleep`, marked with this bug. CI's form keeps the workers alive for as long with no timer, and still allows no loss, kill or interruption.
+**A review of that change found it less strict, and did not approve it:** CI no longer asks that such workers can sleep. The system has not been fixed. Once the drops are quick or needless, the mark must come off.

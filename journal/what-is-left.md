@@ -33,3 +33,8 @@ These commits are in the history through a merge that changed no file. So cherry
 - A host keeps its sandboxes only if it returns before its fence. A killed warden costs 13 s, and nothing is salvaged.
 - Python and the CLI give up forks and saves after 90 s of an outage. Behind one load balancer's address, Python waits 60 s for a hung gateway.
 - `pause(deadline=)` has no scene in `make promises`, and its order no test.
+
+## Found by reading the last changes
+- A rollback's trial counts as a snapshot's, so where other trials have overdrawn the room it too can wait a minute, with a slot that starts need. It should keep the 2 s. A pause waits behind its sandbox's queued snapshot.
+- A gateway that has had no fork for 5 s hears of a delay up to 250 ms after its next, which can cost a pause by label a round.
+- On kernels as in STK-1, a restore no longer follows a list of robust locks that lies in `PROT_NONE` memory when it chooses pages to pin.
