@@ -32,3 +32,4 @@ No fix has been tried. `test_workers_that_read_offloaded_memory_again_and_again_
 `test_workers_that_are_forked_after_an_offload_share_their_memory` take about 1.4 s on two cores, which is just what its workers' `sleep(5)` allows. It failed in CI on 2c9ba6be, and on shared cores in 3 runs of 5 on b26c0424.
 That form is now `test_workers_that_are_forked_after_an_offload_can_sleep`, marked with this bug. CI's form keeps the workers alive for as long with no timer, and still allows no loss, kill or interruption.
 **A review of that change found it less strict, and did not approve it:** CI no longer asks that such workers can sleep. The system has not been fixed. Once the drops are quick or needless, the mark must come off.
+With twelve runs at once, on two cores each, it failed in 2 of 4 on b26c0424 and in 7 of 8 on 267fad7f. So it may have grown worse.
