@@ -38,6 +38,8 @@ It has the pause in one pass, the quick return of pages, compressed offloads, re
 | Stored over live bytes | 1.3 | 1.02, 1.02, 1.02 | 1.01, 1.02, 1.02 |
 | The VM's wait for its host's CPUs, s |  | 64, 26, 10 | 48, 1565, 6 |
 
+With 30 ms added to the store (`check 30 weight 47 2812323828`, the seed of CHK-23), one run of it had 916 correct rollouts and no `Interrupted`. Its group wait was 81 s at p50 and 97 at p99, but 2,164 s were stolen.
+
 ## 82fd3f2 and a821091
 `scripts/performance.sh run COMMIT ceph-in-ram weight 47 SEED`, on an otherwise idle AMD EPYC VM of 32 cores and 128 GiB with cgroup v1, and two hosts of 16 GiB. Ceph keeps three copies
 on tmpfs, and shares the cores. 82fd3f2 is the code before the pager and the policy. The runs alternated, in the order of the columns. **There are two pairs and not three:** the last run was left out for lack of time.

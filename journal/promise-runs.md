@@ -420,3 +420,15 @@ seemed to come after its sandbox was destroyed. The witness now takes such a ste
 
 **Not covered.** A monotonic clock that runs at the wrong rate, and a whole machine that is suspended, whose sandboxes may
 run for a moment when it wakes (w). Sandboxes here have one program, and at most 150 MiB.
+
+## All 45 scenes on 267fad7f
+Four rigs ran side by side, on eight cores each, with `-programs` and a quarter of the scenes each. All reached their end. There was no wrong byte and no lost save, and every failover took at most 18.1 s with all services up.
+
+| Seed | Seconds | Faults | Calls | Falsified records caught, of 26 | Broken |
+|---|---|---|---|---|---|
+| 43137 | 545 | 6 | 19,005 | 23 | P12 and P56 (KN-4); P70 and P92 (KN-12). One `timeout` gave 124 with no fault under way, after losing 8 s, and was not judged: that fits CHK-21. |
+| 897481 | 599 | 19 | 17,730 | 25 | P32: a step was `Corrupt` for scratch that the scene had damaged, which fits WO-7. |
+| 838278 | 700 | 47 | 16,562 | 24 | P62: a collection across 125 s without the store was undecided after three minutes. A janitor that was started in that outage exited by itself. |
+| 797087 | 636 | 79 | 18,802 | 26 | None |
+
+With six rollouts in each of Go and Python: etcd's absence for 8 s and for a minute interrupted none. A host that was cut off for 8 s lost none, with twelve commands `Interrupted`. A crash was known in 2.3 s, and all twelve were salvaged.
