@@ -79,7 +79,7 @@ func testTippingAHostOver(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		start(b, 150, nil)
 		b.sh("until [ -e /ready ]; do sleep 0.02; done")
-		b.Memory() // as the governor would
+		b.Resources.Memory() // as the governor would
 		others = append(others, b)
 	}
 	time.Sleep(3 * growthFade)

@@ -50,15 +50,16 @@ func (w *will) withdraw() {
 	}
 }
 
-func (s *Sandbox) bequeathFiles() {
-	if s.will.bequeath == nil {
+func (ds *Disks) bequeath() {
+	s := ds.sandbox
+	if ds.will.bequeath == nil {
 		return
 	}
-	fd, layer, err := s.disk.Remains()
+	fd, layer, err := ds.main.Remains()
 	if err == nil {
 		defer unix.Close(fd)
-		note, _ := json.Marshal(remains{s.will.manifest, diskBytes(s.limits), layer}) // it has only numbers and text
-		s.will.revoke, err = s.will.bequeath(fd, note)
+		note, _ := json.Marshal(remains{ds.will.manifest, diskBytes(s.limits), layer}) // it has only numbers and text
+		ds.will.revoke, err = ds.will.bequeath(fd, note)
 	}
 	if err != nil {
 		slog.Warn("a crash would leave nothing of a sandbox's files", "sandbox", s.id, "error", err)

@@ -61,7 +61,7 @@ func TestStubsAtAStart(t *testing.T) {
 	t.Run("ANewFileWithATakenNumberIsNoLinkOfTheOldOne", func(t *testing.T) {
 		b := top.create(t, nil)
 		b.sh("echo >/first")
-		file, err := b.disk.OpenWritten("/first")
+		file, err := b.Disks.main.OpenWritten("/first")
 		check(t, err)
 		defer file.Close()
 		var st unix.Stat_t

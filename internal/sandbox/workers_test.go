@@ -93,8 +93,8 @@ func testAKillDuringACaptureIsALoss(t *testing.T, y *yard) {
 	ctx, cancel := b.bind(context.Background())
 	defer cancel()
 	check(t, b.acquire(ctx, wholeGate))
-	c, _ := b.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
-		f, err := b.freeze(ctx, b.current(), sink, false)
+	c, _ := b.captures.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+		f, err := b.captures.freeze(ctx, b.current(), sink, false)
 		check(t, err)
 		defer f.thaw()
 		check(t, f.readAll(ctx, false, process.CaptureOptions{RunsOn: true}))
@@ -145,7 +145,7 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	// The limiter may count it at any time from now on.
 	count := func() {
 		t.Helper()
-		_, _, err := b.current().limiter.Count(b.memoryLimit().Bytes())
+		_, _, err := b.current().limiter.Count(b.Resources.memoryLimit().Bytes())
 		check(t, err)
 		equal(t, b.current().limiter.OwnKills(), 0)
 	}

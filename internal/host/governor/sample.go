@@ -200,9 +200,9 @@ func (l *loop) sampleActivity(m *member) {
 	s.Offloaded = m.OffloadedBytes()
 	s.Files = m.files.Load()
 	s.Local = m.local.Load()
-	s.WantsCompaction = m.WantsCompaction()
+	s.WantsCompaction = m.Scratch.WantsCompaction()
 	s.Uncapturable = m.uncapturable.Load() && !activity.Parked
-	s.Weight = m.CPUWeight()
+	s.Weight = m.Resources.CPUWeight()
 	s.Priority = policy.Priority(slices.Index(priorities[:], activity.Priority))
 	s.Held = policy.NoReason
 	if h := m.wantsHold.Load(); h != nil {
@@ -215,7 +215,7 @@ var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Backgroun
 func (m *member) measureMemory() {
 	m.changed.Store(false)
 	m.measuredAt = time.Now()
-	memory := m.Memory()
+	memory := m.Resources.Memory()
 	m.sampled.Private = memory.Private
 	m.sampled.Cached = memory.Total - memory.Private
 	m.sampled.Offloadable = less(memory.Private, memory.Kernel+m.kept.Load())
@@ -223,9 +223,9 @@ func (m *member) measureMemory() {
 
 func (m *member) measureCPU() {
 	// It reads as less for a moment while a sandbox is being parked.
-	if now := m.CPUTime(); now > m.sampled.CPU {
+	if now := m.Resources.CPUTime(); now > m.sampled.CPU {
 		m.sampled.CPU = now
-		m.sampled.RefusedForks, m.sampled.ManyThreads = m.RefusedForks()
+		m.sampled.RefusedForks, m.sampled.ManyThreads = m.Resources.RefusedForks()
 	}
 }
 
