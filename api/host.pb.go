@@ -389,7 +389,8 @@ type HostBatch struct {
 	// For Pause: how long it is until the call is given up.
 	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// For Resume: as in BatchRequest.
-	Salvaged      bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged      bool                `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +530,13 @@ func (x *HostBatch) GetSalvaged() bool {
 	return false
 }
 
+func (x *HostBatch) GetServices() map[string]*Service {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
 type Life struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ttl           *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
@@ -652,7 +660,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xe0\x04\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xf6\x05\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -668,11 +676,15 @@ const file_api_host_proto_rawDesc = "" +
 	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\x127\n" +
 	"\x05lives\x18A \x03(\v2!.forkyard.v1.HostBatch.LivesEntryR\x05lives\x126\n" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
-	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x1aK\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x12A\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x1aK\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\x1aQ\n" +
+	"\rServicesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"i\n" +
 	"\x04Life\x12+\n" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
@@ -711,7 +723,7 @@ func file_api_host_proto_rawDescGZIP() []byte {
 	return file_api_host_proto_rawDescData
 }
 
-var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_host_proto_goTypes = []any{
 	(*ReserveRequest)(nil),        // 0: forkyard.v1.ReserveRequest
 	(*ReserveResponse)(nil),       // 1: forkyard.v1.ReserveResponse
@@ -722,77 +734,81 @@ var file_api_host_proto_goTypes = []any{
 	(*Life)(nil),                  // 6: forkyard.v1.Life
 	(*HostOutcomes)(nil),          // 7: forkyard.v1.HostOutcomes
 	nil,                           // 8: forkyard.v1.HostBatch.LivesEntry
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(*Outcome)(nil),               // 11: forkyard.v1.Outcome
-	(*Empty)(nil),                 // 12: forkyard.v1.Empty
-	(*TakeSnapshotRequest)(nil),   // 13: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 14: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),         // 15: forkyard.v1.UpdateRequest
-	(*Target)(nil),                // 16: forkyard.v1.Target
-	(*GetRequest)(nil),            // 17: forkyard.v1.GetRequest
-	(*ImportImageRequest)(nil),    // 18: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),              // 19: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),         // 20: forkyard.v1.GuestResponse
-	(*Usage)(nil),                 // 21: forkyard.v1.Usage
-	(*CommandLog)(nil),            // 22: forkyard.v1.CommandLog
-	(*Load)(nil),                  // 23: forkyard.v1.Load
-	(*Image)(nil),                 // 24: forkyard.v1.Image
+	nil,                           // 9: forkyard.v1.HostBatch.ServicesEntry
+	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Outcome)(nil),               // 12: forkyard.v1.Outcome
+	(*Service)(nil),               // 13: forkyard.v1.Service
+	(*Empty)(nil),                 // 14: forkyard.v1.Empty
+	(*TakeSnapshotRequest)(nil),   // 15: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 16: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),         // 17: forkyard.v1.UpdateRequest
+	(*Target)(nil),                // 18: forkyard.v1.Target
+	(*GetRequest)(nil),            // 19: forkyard.v1.GetRequest
+	(*ImportImageRequest)(nil),    // 20: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),              // 21: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),         // 22: forkyard.v1.GuestResponse
+	(*Usage)(nil),                 // 23: forkyard.v1.Usage
+	(*CommandLog)(nil),            // 24: forkyard.v1.CommandLog
+	(*Load)(nil),                  // 25: forkyard.v1.Load
+	(*Image)(nil),                 // 26: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
-	9,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	9,  // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
-	9,  // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	9,  // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	10, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
+	10, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
+	10, // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	10, // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
 	8,  // 4: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
-	9,  // 5: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
-	9,  // 6: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
-	10, // 7: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	11, // 8: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	6,  // 9: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	0,  // 10: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 11: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	5,  // 12: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	3,  // 13: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	5,  // 14: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	5,  // 15: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	5,  // 16: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	12, // 17: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	5,  // 18: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	13, // 19: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	14, // 20: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15, // 21: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	16, // 22: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	17, // 23: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	17, // 24: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	12, // 25: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 26: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	12, // 27: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	18, // 28: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 29: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	7,  // 30: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	7,  // 31: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	12, // 32: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	7,  // 33: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	7,  // 34: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	5,  // 35: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	5,  // 36: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	7,  // 37: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	19, // 38: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	20, // 39: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	20, // 40: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	21, // 41: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	22, // 42: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	22, // 43: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	23, // 44: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	12, // 45: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 46: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	24, // 47: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	29, // [29:48] is the sub-list for method output_type
-	10, // [10:29] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 5: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
+	9,  // 6: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
+	10, // 7: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	11, // 8: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	12, // 9: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	6,  // 10: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	13, // 11: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
+	0,  // 12: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 13: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	5,  // 14: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	3,  // 15: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	5,  // 16: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	5,  // 17: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	5,  // 18: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	14, // 19: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	5,  // 20: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	15, // 21: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	16, // 22: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	17, // 23: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	18, // 24: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	19, // 25: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	19, // 26: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	14, // 27: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	4,  // 28: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	14, // 29: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	20, // 30: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 31: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	7,  // 32: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	7,  // 33: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	14, // 34: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	7,  // 35: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	7,  // 36: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	5,  // 37: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	5,  // 38: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	7,  // 39: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	21, // 40: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	22, // 41: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	22, // 42: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	23, // 43: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	24, // 44: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	24, // 45: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	25, // 46: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	14, // 47: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	5,  // 48: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	26, // 49: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	31, // [31:50] is the sub-list for method output_type
+	12, // [12:31] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }
@@ -807,7 +823,7 @@ func file_api_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_host_proto_rawDesc), len(file_api_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -180,7 +180,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Change_Kind int32
@@ -232,7 +232,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -285,7 +285,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{67, 0}
 }
 
 type Empty struct {
@@ -847,6 +847,11 @@ type Spec struct {
 	// sandboxes that a person may come back to, as E2B's auto-pause does. See journal/e2b-layer.md.
 	PauseOnExpiry *bool    `protobuf:"varint,8,opt,name=pause_on_expiry,json=pauseOnExpiry,proto3,oneof" json:"pause_on_expiry,omitempty"`
 	Startup       *Startup `protobuf:"bytes,60,opt,name=startup,proto3" json:"startup,omitempty"`
+	// Each is http://NAME in the sandbox, whatever its network. In a fork, one replaces the inherited one of its name, or with no URL removes it.
+	Services map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Between calls, the sandbox is saved if it has changed and its last save is this old. Zero is never.
+	// Off, for what it costs. Turn it on for rollouts that are too long to do again when a host dies. See journal/periodic-saves.md.
+	SaveEvery     *durationpb.Duration `protobuf:"bytes,141,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +949,74 @@ func (x *Spec) GetStartup() *Startup {
 	return nil
 }
 
+func (x *Spec) GetServices() map[string]*Service {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Spec) GetSaveEvery() *durationpb.Duration {
+	if x != nil {
+		return x.SaveEvery
+	}
+	return nil
+}
+
+// A Service is an HTTP server whose requests may be sent again, so that they outlive a pause or a fork. See docs/services.md.
+type Service struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The host adds these to each request. Only a sandbox's own record has their values: no call returns them, and a fork must give them again.
+	Headers       map[string]string `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Service) Reset() {
+	*x = Service{}
+	mi := &file_api_yard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Service) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Service) ProtoMessage() {}
+
+func (x *Service) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Service.ProtoReflect.Descriptor instead.
+func (*Service) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Service) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Service) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 // Startup is an image's ENTRYPOINT, CMD and HEALTHCHECK. A sandbox does not run them unless its creator does.
 type Startup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -962,7 +1035,7 @@ type Startup struct {
 
 func (x *Startup) Reset() {
 	*x = Startup{}
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1047,7 @@ func (x *Startup) String() string {
 func (*Startup) ProtoMessage() {}
 
 func (x *Startup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1060,7 @@ func (x *Startup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Startup.ProtoReflect.Descriptor instead.
 func (*Startup) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8}
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Startup) GetEntrypoint() []string {
@@ -1069,7 +1142,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1154,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1167,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1220,7 +1293,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1305,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1318,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Usage) GetParked() bool {
@@ -1321,7 +1394,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1406,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1419,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1446,7 +1519,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1531,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1544,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Image) GetName() string {
@@ -1529,7 +1602,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1614,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1627,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Target) GetSandbox() string {
@@ -1601,7 +1674,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1686,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1699,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1663,7 +1736,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1748,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1761,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -1797,7 +1870,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1882,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1895,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -1842,7 +1915,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1927,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1940,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -1897,7 +1970,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1982,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1995,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -1963,7 +2036,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2048,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2061,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -2015,7 +2088,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2100,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2113,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2069,7 +2142,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2154,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2167,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -2156,14 +2229,16 @@ type BatchRequest struct {
 	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// For Resume: a lost sandbox starts with its salvaged files and no processes, or is Invalid if it has none.
 	// Off, as those are from the midst of its work. Turn it on where the files are all that matter. It gains no speed. See journal/salvage-after-a-crash.md.
-	Salvaged      bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// For Resume: where these services now are, for the sandboxes that have them, live ones too. Headers stay unless some are given.
+	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2250,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2263,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -2282,6 +2357,13 @@ func (x *BatchRequest) GetSalvaged() bool {
 	return false
 }
 
+func (x *BatchRequest) GetServices() map[string]*Service {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
 // Progress reports each sandbox of a batch once. One failure stops no other.
 // Empty messages only show that the gateway is alive.
 type Progress struct {
@@ -2299,7 +2381,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2393,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2406,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -2372,7 +2454,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2466,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2479,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetId() string {
@@ -2458,7 +2540,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2552,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2565,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -2528,7 +2610,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2622,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2635,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -2587,7 +2669,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2681,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2694,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -2638,7 +2720,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2732,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2745,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2684,7 +2766,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2778,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2791,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -2754,7 +2836,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2848,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2861,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -2829,7 +2911,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2923,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2936,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -2902,7 +2984,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2996,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3009,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -2998,7 +3080,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3092,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3105,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -3057,7 +3139,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3151,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3164,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -3101,7 +3183,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3195,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3208,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -3156,7 +3238,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3250,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3263,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -3235,7 +3317,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3329,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3342,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3379,7 +3461,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3473,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3486,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -3423,7 +3505,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3517,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3530,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -3477,7 +3559,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3571,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3584,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HostStatus) GetName() string {
@@ -3603,7 +3685,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3697,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3710,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -3789,7 +3871,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3883,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3896,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -3840,7 +3922,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3934,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3947,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -3883,7 +3965,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +3977,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +3990,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 type CollectResponse struct {
@@ -3923,7 +4005,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3935,7 +4017,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4030,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -3991,7 +4073,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4085,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4098,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -4043,7 +4125,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4137,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4150,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -4129,7 +4211,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4223,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4236,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -4217,7 +4299,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4311,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4324,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -4395,7 +4477,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4489,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4502,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -4457,7 +4539,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4551,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4564,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -4575,7 +4657,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +4669,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +4682,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Started) GetCommand() string {
@@ -4672,7 +4754,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4766,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4779,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -4770,7 +4852,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +4864,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +4877,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -4841,7 +4923,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +4935,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +4948,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -4959,7 +5041,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +5053,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4984,7 +5066,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -5070,7 +5152,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5164,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5177,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -5159,7 +5241,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5253,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5266,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -5226,7 +5308,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +5320,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5333,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -5286,7 +5368,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5380,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5393,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -5350,7 +5432,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5362,7 +5444,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5375,7 +5457,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -5438,7 +5520,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5532,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5545,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -5502,7 +5584,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5514,7 +5596,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5527,7 +5609,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -5599,7 +5681,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5611,7 +5693,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5624,7 +5706,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -5674,7 +5756,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5686,7 +5768,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5699,7 +5781,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -5795,7 +5877,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5807,7 +5889,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5820,7 +5902,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -5880,7 +5962,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5892,7 +5974,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5905,7 +5987,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -5957,7 +6039,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5969,7 +6051,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6064,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -6041,7 +6123,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6053,7 +6135,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6066,7 +6148,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *FileInfo) GetName() string {
@@ -6149,7 +6231,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6161,7 +6243,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6174,7 +6256,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -6201,7 +6283,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6213,7 +6295,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6226,7 +6308,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -6257,7 +6339,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6269,7 +6351,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6282,7 +6364,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -6325,7 +6407,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6337,7 +6419,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6350,7 +6432,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -6435,7 +6517,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
-	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xcb\x03\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\"\x97\x05\n" +
 	"\x04Spec\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.forkyard.v1.LimitsR\x06limits\x12.\n" +
 	"\anetwork\x18\x02 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12,\n" +
@@ -6445,12 +6527,24 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x13still_between_calls\x18\x06 \x01(\bH\x00R\x11stillBetweenCalls\x88\x01\x01\x12\x14\n" +
 	"\x05image\x18\a \x01(\tR\x05image\x12+\n" +
 	"\x0fpause_on_expiry\x18\b \x01(\bH\x01R\rpauseOnExpiry\x88\x01\x01\x12.\n" +
-	"\astartup\x18< \x01(\v2\x14.forkyard.v1.StartupR\astartup\x1a6\n" +
+	"\astartup\x18< \x01(\v2\x14.forkyard.v1.StartupR\astartup\x12<\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2\x1f.forkyard.v1.Spec.ServicesEntryR\bservices\x129\n" +
+	"\n" +
+	"save_every\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tsaveEvery\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x16\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
+	"\rServicesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\xf0\x01\n" +
+	"\x10_pause_on_expiry\"\x94\x01\n" +
+	"\aService\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12;\n" +
+	"\aheaders\x18\x02 \x03(\v2!.forkyard.v1.Service.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x01\n" +
 	"\aStartup\x12\x1e\n" +
 	"\n" +
 	"entrypoint\x18\x01 \x03(\tR\n" +
@@ -6570,7 +6664,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\xed\x03\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\x86\x05\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -6584,10 +6678,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12\x1a\n" +
 	"\tas_a_call\x18F \x01(\bR\aasACall\x126\n" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
-	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x1a9\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x12D\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2'.forkyard.v1.BatchRequest.ServicesEntryR\bservices\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
+	"\rServicesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"\x89\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x120\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12\x14\n" +
@@ -7034,7 +7132,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),              // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),             // 1: forkyard.v1.Sandbox.State
@@ -7048,279 +7146,289 @@ var file_api_yard_proto_goTypes = []any{
 	(*Limits)(nil),                 // 9: forkyard.v1.Limits
 	(*Network)(nil),                // 10: forkyard.v1.Network
 	(*Spec)(nil),                   // 11: forkyard.v1.Spec
-	(*Startup)(nil),                // 12: forkyard.v1.Startup
-	(*Sandbox)(nil),                // 13: forkyard.v1.Sandbox
-	(*Usage)(nil),                  // 14: forkyard.v1.Usage
-	(*Snapshot)(nil),               // 15: forkyard.v1.Snapshot
-	(*Image)(nil),                  // 16: forkyard.v1.Image
-	(*Target)(nil),                 // 17: forkyard.v1.Target
-	(*GetRequest)(nil),             // 18: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),            // 19: forkyard.v1.ForkRequest
-	(*AbandonForkRequest)(nil),     // 20: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),           // 21: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),            // 22: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),  // 23: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),  // 24: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),          // 25: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),           // 26: forkyard.v1.BatchRequest
-	(*Progress)(nil),               // 27: forkyard.v1.Progress
-	(*Outcome)(nil),                // 28: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),    // 29: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),        // 30: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),            // 31: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),           // 32: forkyard.v1.DiffResponse
-	(*Change)(nil),                 // 33: forkyard.v1.Change
-	(*ImportImageRequest)(nil),     // 34: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),       // 35: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),      // 36: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),       // 37: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),      // 38: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),     // 39: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),          // 40: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),         // 41: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),      // 42: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),     // 43: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),             // 44: forkyard.v1.HostStatus
-	(*Load)(nil),                   // 45: forkyard.v1.Load
-	(*EvictRequest)(nil),           // 46: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),           // 47: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),         // 48: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),        // 49: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),            // 50: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),           // 51: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),          // 52: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),            // 53: forkyard.v1.ExecRequest
-	(*Window)(nil),                 // 54: forkyard.v1.Window
-	(*ExecEvent)(nil),              // 55: forkyard.v1.ExecEvent
-	(*Started)(nil),                // 56: forkyard.v1.Started
-	(*Exit)(nil),                   // 57: forkyard.v1.Exit
-	(*CommandLog)(nil),             // 58: forkyard.v1.CommandLog
-	(*LogEntry)(nil),               // 59: forkyard.v1.LogEntry
-	(*Stalled)(nil),                // 60: forkyard.v1.Stalled
-	(*AttachRequest)(nil),          // 61: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),           // 62: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),          // 63: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),          // 64: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),            // 65: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),   // 66: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),        // 67: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),       // 68: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),       // 69: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),    // 70: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),            // 71: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),            // 72: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),               // 73: forkyard.v1.FileInfo
-	(*StatResponse)(nil),           // 74: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),        // 75: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),            // 76: forkyard.v1.DialRequest
-	(*DialResponse)(nil),           // 77: forkyard.v1.DialResponse
-	nil,                            // 78: forkyard.v1.Spec.EnvEntry
-	nil,                            // 79: forkyard.v1.Sandbox.LabelsEntry
-	nil,                            // 80: forkyard.v1.Snapshot.LabelsEntry
-	nil,                            // 81: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                            // 82: forkyard.v1.ListRequest.LabelsEntry
-	nil,                            // 83: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                            // 84: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                            // 85: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                            // 86: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                            // 87: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                            // 88: forkyard.v1.ExecRequest.EnvEntry
-	nil,                            // 89: forkyard.v1.CommandInfo.EnvEntry
-	nil,                            // 90: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                            // 91: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),    // 92: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 93: google.protobuf.Timestamp
+	(*Service)(nil),                // 12: forkyard.v1.Service
+	(*Startup)(nil),                // 13: forkyard.v1.Startup
+	(*Sandbox)(nil),                // 14: forkyard.v1.Sandbox
+	(*Usage)(nil),                  // 15: forkyard.v1.Usage
+	(*Snapshot)(nil),               // 16: forkyard.v1.Snapshot
+	(*Image)(nil),                  // 17: forkyard.v1.Image
+	(*Target)(nil),                 // 18: forkyard.v1.Target
+	(*GetRequest)(nil),             // 19: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),            // 20: forkyard.v1.ForkRequest
+	(*AbandonForkRequest)(nil),     // 21: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),           // 22: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),            // 23: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),  // 24: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),  // 25: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),          // 26: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),           // 27: forkyard.v1.BatchRequest
+	(*Progress)(nil),               // 28: forkyard.v1.Progress
+	(*Outcome)(nil),                // 29: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),    // 30: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),        // 31: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),            // 32: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),           // 33: forkyard.v1.DiffResponse
+	(*Change)(nil),                 // 34: forkyard.v1.Change
+	(*ImportImageRequest)(nil),     // 35: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),       // 36: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),      // 37: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),       // 38: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),      // 39: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),     // 40: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),          // 41: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),         // 42: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),      // 43: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),     // 44: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),             // 45: forkyard.v1.HostStatus
+	(*Load)(nil),                   // 46: forkyard.v1.Load
+	(*EvictRequest)(nil),           // 47: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),           // 48: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),         // 49: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),        // 50: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),            // 51: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),           // 52: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),          // 53: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),            // 54: forkyard.v1.ExecRequest
+	(*Window)(nil),                 // 55: forkyard.v1.Window
+	(*ExecEvent)(nil),              // 56: forkyard.v1.ExecEvent
+	(*Started)(nil),                // 57: forkyard.v1.Started
+	(*Exit)(nil),                   // 58: forkyard.v1.Exit
+	(*CommandLog)(nil),             // 59: forkyard.v1.CommandLog
+	(*LogEntry)(nil),               // 60: forkyard.v1.LogEntry
+	(*Stalled)(nil),                // 61: forkyard.v1.Stalled
+	(*AttachRequest)(nil),          // 62: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),           // 63: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),          // 64: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),          // 65: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),            // 66: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),   // 67: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),        // 68: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),       // 69: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),       // 70: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),    // 71: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),            // 72: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),            // 73: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),               // 74: forkyard.v1.FileInfo
+	(*StatResponse)(nil),           // 75: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),        // 76: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),            // 77: forkyard.v1.DialRequest
+	(*DialResponse)(nil),           // 78: forkyard.v1.DialResponse
+	nil,                            // 79: forkyard.v1.Spec.EnvEntry
+	nil,                            // 80: forkyard.v1.Spec.ServicesEntry
+	nil,                            // 81: forkyard.v1.Service.HeadersEntry
+	nil,                            // 82: forkyard.v1.Sandbox.LabelsEntry
+	nil,                            // 83: forkyard.v1.Snapshot.LabelsEntry
+	nil,                            // 84: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                            // 85: forkyard.v1.ListRequest.LabelsEntry
+	nil,                            // 86: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                            // 87: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                            // 88: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                            // 89: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                            // 90: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                            // 91: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                            // 92: forkyard.v1.ExecRequest.EnvEntry
+	nil,                            // 93: forkyard.v1.CommandInfo.EnvEntry
+	nil,                            // 94: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                            // 95: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),    // 96: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),  // 97: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	92,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	96,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	57,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	58,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	93,  // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	97,  // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	78,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	12,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	1,   // 11: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	11,  // 12: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	79,  // 13: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	6,   // 14: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	93,  // 15: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	93,  // 16: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	14,  // 17: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	92,  // 18: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	11,  // 19: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	80,  // 20: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	93,  // 21: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	93,  // 22: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	8,   // 23: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	11,  // 24: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	93,  // 25: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	11,  // 26: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	81,  // 27: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	92,  // 28: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	92,  // 29: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	13,  // 30: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 31: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	82,  // 32: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	13,  // 33: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	15,  // 34: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	17,  // 35: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	92,  // 36: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 37: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	83,  // 38: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	92,  // 39: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	92,  // 40: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	28,  // 41: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 42: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 43: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	17,  // 44: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	84,  // 45: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	92,  // 46: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	17,  // 47: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	33,  // 48: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 49: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 50: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	85,  // 51: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 52: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	16,  // 53: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	44,  // 54: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	86,  // 55: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	87,  // 56: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	45,  // 57: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	17,  // 58: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	88,  // 59: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	92,  // 60: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	54,  // 61: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	56,  // 62: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	57,  // 63: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	60,  // 64: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	15,  // 65: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 66: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	60,  // 67: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	59,  // 68: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	93,  // 69: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	57,  // 70: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	17,  // 71: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	17,  // 72: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	17,  // 73: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	17,  // 74: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	54,  // 75: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	89,  // 76: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	65,  // 77: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	17,  // 78: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	17,  // 79: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	90,  // 80: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	17,  // 81: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 82: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	17,  // 83: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	17,  // 84: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	93,  // 85: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	91,  // 86: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	73,  // 87: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	73,  // 88: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	17,  // 89: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	19,  // 90: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	20,  // 91: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	18,  // 92: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	22,  // 93: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	25,  // 94: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	26,  // 95: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	26,  // 96: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	26,  // 97: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	26,  // 98: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	29,  // 99: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	30,  // 100: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	18,  // 101: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 102: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	18,  // 103: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	31,  // 104: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	18,  // 105: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	34,  // 106: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	35,  // 107: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	36,  // 108: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	37,  // 109: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	18,  // 110: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	38,  // 111: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	18,  // 112: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	40,  // 113: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	46,  // 114: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	47,  // 115: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	18,  // 116: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	48,  // 117: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	50,  // 118: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	4,   // 119: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
-	42,  // 120: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	53,  // 121: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	61,  // 122: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	62,  // 123: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	63,  // 124: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	64,  // 125: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	17,  // 126: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	67,  // 127: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	69,  // 128: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	70,  // 129: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	71,  // 130: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	71,  // 131: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	71,  // 132: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	71,  // 133: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	71,  // 134: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	72,  // 135: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	76,  // 136: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	21,  // 137: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 138: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	13,  // 139: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	23,  // 140: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	13,  // 141: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	27,  // 142: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	27,  // 143: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	27,  // 144: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	27,  // 145: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	15,  // 146: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	13,  // 147: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	15,  // 148: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	24,  // 149: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 150: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	32,  // 151: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	58,  // 152: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	16,  // 153: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	16,  // 154: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	16,  // 155: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	16,  // 156: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	16,  // 157: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	39,  // 158: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 159: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	41,  // 160: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 161: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	27,  // 162: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 163: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	49,  // 164: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	51,  // 165: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 166: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	43,  // 167: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	55,  // 168: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	55,  // 169: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	52,  // 170: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	52,  // 171: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	52,  // 172: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	66,  // 173: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	68,  // 174: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	52,  // 175: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	52,  // 176: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	68,  // 177: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	74,  // 178: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	75,  // 179: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	52,  // 180: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	52,  // 181: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	52,  // 182: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	77,  // 183: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	137, // [137:184] is the sub-list for method output_type
-	90,  // [90:137] is the sub-list for method input_type
-	90,  // [90:90] is the sub-list for extension type_name
-	90,  // [90:90] is the sub-list for extension extendee
-	0,   // [0:90] is the sub-list for field type_name
+	79,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	13,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	80,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	96,  // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	81,  // 13: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	1,   // 14: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	11,  // 15: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	82,  // 16: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	6,   // 17: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	97,  // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	97,  // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	15,  // 20: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	96,  // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	11,  // 22: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	83,  // 23: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	97,  // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	97,  // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	8,   // 26: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	11,  // 27: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	97,  // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	11,  // 29: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	84,  // 30: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	96,  // 31: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	96,  // 32: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	14,  // 33: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 34: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	85,  // 35: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	14,  // 36: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	16,  // 37: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	18,  // 38: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	96,  // 39: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 40: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	86,  // 41: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	96,  // 42: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	96,  // 43: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	87,  // 44: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	29,  // 45: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 46: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 47: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	18,  // 48: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	88,  // 49: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	96,  // 50: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	18,  // 51: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	34,  // 52: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 53: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 54: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	89,  // 55: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 56: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	17,  // 57: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	45,  // 58: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	90,  // 59: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	91,  // 60: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	46,  // 61: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	18,  // 62: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	92,  // 63: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	96,  // 64: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	55,  // 65: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	57,  // 66: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	58,  // 67: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	61,  // 68: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 69: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 70: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	61,  // 71: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	60,  // 72: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	97,  // 73: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	58,  // 74: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 75: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 76: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 77: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 78: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	55,  // 79: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	93,  // 80: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	66,  // 81: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	18,  // 82: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 83: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	94,  // 84: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 85: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 86: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 87: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 88: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	97,  // 89: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	95,  // 90: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	74,  // 91: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	74,  // 92: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 93: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 94: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 95: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 96: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	21,  // 97: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 98: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	23,  // 99: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	26,  // 100: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	27,  // 101: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	27,  // 102: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	27,  // 103: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	27,  // 104: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	30,  // 105: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	31,  // 106: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 107: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	23,  // 108: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 109: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	32,  // 110: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 111: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	35,  // 112: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	36,  // 113: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	37,  // 114: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	38,  // 115: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 116: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	39,  // 117: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 118: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	41,  // 119: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	47,  // 120: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	48,  // 121: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 122: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	49,  // 123: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	51,  // 124: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	4,   // 125: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
+	43,  // 126: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	54,  // 127: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	62,  // 128: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	63,  // 129: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	64,  // 130: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	65,  // 131: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 132: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	68,  // 133: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	70,  // 134: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	71,  // 135: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	72,  // 136: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	72,  // 137: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	72,  // 138: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	72,  // 139: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	72,  // 140: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	73,  // 141: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	77,  // 142: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	22,  // 143: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 144: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 145: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	24,  // 146: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 147: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	28,  // 148: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	28,  // 149: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	28,  // 150: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	28,  // 151: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 152: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 153: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 154: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	25,  // 155: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 156: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	33,  // 157: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	59,  // 158: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	17,  // 159: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 160: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 161: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 162: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 163: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	40,  // 164: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 165: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	42,  // 166: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 167: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	28,  // 168: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 169: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	50,  // 170: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	52,  // 171: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 172: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	44,  // 173: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	56,  // 174: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	56,  // 175: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	53,  // 176: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	53,  // 177: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	53,  // 178: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	67,  // 179: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	69,  // 180: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	53,  // 181: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	53,  // 182: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	69,  // 183: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	75,  // 184: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	76,  // 185: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	53,  // 186: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	53,  // 187: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	53,  // 188: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	78,  // 189: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	143, // [143:190] is the sub-list for method output_type
+	96,  // [96:143] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -7329,11 +7437,11 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[15].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[16].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[51].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[52].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
@@ -7345,7 +7453,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   88,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -209,7 +209,10 @@ func resumeCommand() *cobra.Command {
 	orFilesOnly := cmd.Flags().Bool("or-files-only", false, "go on without the processes if they cannot be restored")
 	// Off by default: BatchRequest.salvaged in api/yard.proto says why.
 	salvaged := cmd.Flags().Bool("salvaged", false, "give lost ones their files as they were at their host's crash, and no processes")
+	var services map[string]*api.Service
+	serviceFlags(cmd, &services, "where a service of theirs now is")
 	resume := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
+		b.Services = services
 		b.OrElsewhere, b.Avoid, b.OrFilesOnly, b.Salvaged = *orElsewhere, *avoid, *orFilesOnly, *salvaged
 		return c.Resume(ctx, b)
 	}

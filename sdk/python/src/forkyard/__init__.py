@@ -22,6 +22,7 @@ from .errors import (
 from .ports import AsyncForward
 from .prefetch import AsyncPrefetch
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot
+from .services import Service
 from .sync import Client, Command, Forward, Group, Prefetch, Sandbox, Snapshot
 from .types import (
     Change,
@@ -89,6 +90,7 @@ __all__ = [
     "SandboxInfo",
     "SandboxLost",
     "Saved",
+    "Service",
     "Snapshot",
     "SnapshotInfo",
     "Spec",

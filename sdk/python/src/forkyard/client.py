@@ -19,6 +19,7 @@ from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, NotFound, Unavailable
 from .prefetch import AsyncPrefetch, Login, pull
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, Uncopied, egress, limits
+from .services import Services, encode_services
 from .types import Collected, Image, Outcome, SandboxInfo, SnapshotInfo, Status
 
 #: Called with how many sandboxes are done, and how many there are.
@@ -109,6 +110,9 @@ class AsyncClient(Uncopied):
         network: Egress | None = None,
         # Off by default: Spec.still_between_calls in api/yard.proto says why.
         still_between_calls: bool | None = None,
+        services: Services | None = None,
+        # Off by default: Spec.save_every in api/yard.proto says why.
+        save_every: float | None = None,
         host: str | None = None,
         queue: float | None = None,
         auth: Login | None = None,
@@ -126,6 +130,9 @@ class AsyncClient(Uncopied):
             network: True opens egress, and a list opens those addresses, ranges and host names.
                 It is closed by default.
             still_between_calls: Let its processes stand still between calls, so that it can always be parked.
+            services: URLs, or `Service`s, by name. Each is `http://NAME` inside, whatever the network. An open
+                request outlives a pause or a fork, by being sent again; its answer arrives once it is whole.
+            save_every: Save it between calls once it has changed and its last save is that many seconds old.
             host: Overrides placement.
             queue: Seconds to wait for room before raising Refused.
             auth: A user name and a password to pull with, in place of the cluster's.
@@ -139,6 +146,8 @@ class AsyncClient(Uncopied):
             workdir=cwd,
             network=egress(network),
             stillBetweenCalls=still_between_calls,
+            services=encode_services(services),
+            saveEvery=duration(save_every),
         )
         return (await self._fork({"image": image, "count": 1}, spec, labels, ttl, host, queue))[0]
 
@@ -176,6 +185,7 @@ class AsyncClient(Uncopied):
         or_files_only: bool = False,
         # Off by default: BatchRequest.salvaged in api/yard.proto says why.
         salvaged: bool = False,
+        services: Services | None = None,
         queue: float | None = None,
         on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
@@ -187,9 +197,10 @@ class AsyncClient(Uncopied):
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
         With `or_files_only`, one whose processes cannot be restored goes on with its files alone, and a warning.
         With `salvaged`, a lost one gets its files as they were when its host crashed, and no processes.
+        `services` says where these now are, for the sandboxes that have them, and open requests go there.
         """
         where = present(host=host, orElsewhere=or_elsewhere, avoid=list(avoid), queue=duration(queue))
-        what = present(orFilesOnly=or_files_only, salvaged=salvaged or None)
+        what = present(orFilesOnly=or_files_only, salvaged=salvaged or None, services=encode_services(services))
         return await self._batch("Resume", ids, labels, on_progress, where | what)
 
     async def destroy(

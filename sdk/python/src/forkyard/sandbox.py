@@ -16,6 +16,7 @@ from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, SandboxLost, Unavailable
 from .ports import AsyncForward
+from .services import Services, encode_services
 from .types import Change, CommandInfo, FileInfo, Image, Log, Result, SandboxInfo, SnapshotInfo
 
 if TYPE_CHECKING:
@@ -272,14 +273,17 @@ class AsyncSandbox(Uncopied):
         queue: float | None = None,
         or_files_only: bool = False,
         salvaged: bool = False,
+        services: Services | None = None,
     ) -> None:
         """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be.
 
         Whatever the pause could not keep as it was is reported as a `RuntimeWarning`. So is the loss of its
         processes, which `or_files_only` accepts if they cannot be restored. With `salvaged`, a lost one gets its
-        files as they were when its host crashed, and no processes.
+        files as they were when its host crashed, and no processes. `services` says where those of its own now are.
         """
-        await self._client.resume(ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged)
+        await self._client.resume(
+            ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged, services=services
+        )
 
     async def park(self) -> None:
         """Moves its memory to its host's disk until the next call. That is not a save."""
@@ -396,6 +400,9 @@ class AsyncSnapshot(Uncopied):
         network: Egress | None = None,
         # Off unless inherited: Spec.still_between_calls in api/yard.proto says why.
         still_between_calls: bool | None = None,
+        services: Services | None = None,
+        # Off by default: Spec.save_every in api/yard.proto says why.
+        save_every: float | None = None,
         host: str | None = None,
         queue: float | None = None,
         # Off by default: ForkRequest.or_files_only in api/yard.proto says why.
@@ -414,6 +421,8 @@ class AsyncSnapshot(Uncopied):
             env=env and dict(env),
             network=egress(network),
             stillBetweenCalls=still_between_calls,
+            services=encode_services(services),
+            saveEvery=duration(save_every),
         )
         source = present(snapshot=self.id, orFilesOnly=or_files_only or None) | {"count": n}
         return await self._client._fork(source, spec, labels, ttl, host, queue)
