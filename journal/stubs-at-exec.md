@@ -97,7 +97,18 @@ We know of no packaged program that meets the other rows. Each keeps its marked 
 | GM-1, GM-2 | A capture fails behind a fill of over 10 s | An explicit error, and the sandbox runs on. |
 
 ## Kernels that let only a tracer write code
-**STK-1, open.** The detour is written through `/proc/PID/mem` with no ptrace, which `proc_mem.force_override=ptrace` forbids. We took that for a rare setting. But the 7.3.11 kernel of `make stock`, which is Debian's,
-is built with `CONFIG_PROC_MEM_FORCE_PTRACE`; its 6.12 is not. A [restore](restore-plans.md#not-every-write-is-a-chore) met `EIO` there for such a write.
-That programs there lack their stubs follows from the code, and has not been observed: `make stock` does not ask, and neither does `doctor`. There is no marked test.
-To try: a short ptrace on those kernels, at 2.5 ms an `exec`, or a host that refuses to start and names the setting.
+**STK-1, fixed.** The detour was written through `/proc/PID/mem` with no ptrace, which `proc_mem.force_override=ptrace` forbids. We took that for a rare setting. But Debian's 7.3.11
+is built with `CONFIG_PROC_MEM_FORCE_PTRACE`; its 6.12 is not. There `TestProgramsGetStubsAsTheyStart`, in test/stock, saw device 242 for 2814.
+
+| Option | |
+|---|---|
+| Refuse such kernels | Debian's own would need a reboot. Chosen only for `never`, where no restore works either. |
+| Stop the program with ptrace | 2.5 ms, and it does nothing under a debugger |
+| **Attach without stopping it** | The kernel asks only that the writer be the tracer. The program waits for our answer anyway, and the end of the tracing thread frees it. |
+
+A probe on the daemon's own memory chooses the way. On such a kernel each of the two notices takes the sandbox's gate, so that no capture or debugger finds the program traced by us.
+The gate comes before the plan: a start that waited for a turn behind one that waits at the gate would never give way to a stop. So a sandbox's programs start one at a time there, which `doctor` says.
+A program under `strace` or gdb has a tracer already. That one is stopped, and made to open the file and write. This fails if it is traced too, or has no `/proc`; such a program joins KN-32.
+
+A restore follows lists of robust locks on its tracer's thread there, as they may lead through `PROT_NONE`. That has no test.
+The refusal was seen by hand, with `BOOT=proc_mem.force_override=never test/stock/guest.sh`. `TestSandbox`, the tests of debuggers and freezes, and `TestStubsAtAStart` (eight times, under the race detector) passed with the probe forced to fail.

@@ -248,7 +248,15 @@ func (r *restorer) loadMemory(c crew) error {
 	if err := c.flush(); err != nil {
 		return err
 	}
-	return doChores(r.ctx, pins)
+	if tracee.AnybodyOverrides() {
+		return doChores(r.ctx, pins)
+	}
+	for _, pin := range pins { // a list of locks may lead through memory that is PROT_NONE for now
+		if err := pin(r.ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fillAreas hands a process's paged areas to the pager, if it has made a userfaultfd, and returns the copying that is left.
