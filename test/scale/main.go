@@ -1,7 +1,10 @@
 // Scale loads a real gateway, janitor and etcd with paper hosts: package host on machines that run nothing.
 // It prints what each phase costs, and fails at a wrong answer. `make scale` runs it; docs/scale.md has the figures.
 //
-//	scale [FLAG...] [PHASE...]
+//	scale [FLAG...] [PHASE[+PHASE]...]
+//
+// It starts every role on this machine. On many, start etcd, the store, gateways and janitors as usual, and
+// `scale -role hosts` on each machine for hosts. Then give the driver -watch, and a client's environment.
 package main
 
 import (
@@ -10,9 +13,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 var (
@@ -24,7 +30,18 @@ var (
 	forkyard = flag.String("forkyard", "bin/forkyard", "the program that is gateway and janitor")
 	memory   = flag.String("memory", "/dev/shm", "where the store and the hosts' disks go, as they are not what is measured; etcd goes in TMPDIR")
 	profiles = flag.String("profiles", "", "a directory for each role's CPU profile of the first seconds of each phase")
-	role     = flag.String("role", "", "for its own use: be etcd, or the hosts")
+	rate     = flag.Int("rate", 3000, "commands a second in the phase calls")
+	rollouts = flag.Int("rollouts", 300, "sandboxes a second that the phase churn forks, calls and destroys")
+	lasting  = flag.Duration("for", 10*time.Second, "how long the phases calls, churn and idle last")
+	keyDir   = flag.String("keys", "", "a directory from `forkyard keygen`, for TLS between all roles")
+	watch    = flag.String("watch", "", "start nothing, and measure a running cluster at these monitors: ROLE=URL,...")
+
+	role   = flag.String("role", "", "be etcd, or the hosts, and drive nothing")
+	listen = flag.String("listen", "", "with -role: etcd's address, or that of the hosts' monitor")
+	ports  = flag.Int("ports", 0, "with -role hosts: the first of their ports (default: any)")
+	name   = flag.String("name", "host", "with -role hosts: how their names start")
+	etcd   = flag.String("etcd", "", "with -role hosts: etcd's URLs")
+	store  = flag.String("store", "", "with -role hosts: the store's URL")
 )
 
 func main() {
@@ -35,15 +52,21 @@ func main() {
 	}
 }
 
-func run() error {
-	switch *role {
-	case "etcd":
-		if _, err := embedded.Start(context.Background(), embedded.Config{Listen: flag.Arg(0), Dir: flag.Arg(1)}); err != nil {
+func run() (err error) {
+	var keys *wire.Keys
+	if *keyDir != "" {
+		if keys, err = wire.Load(*keyDir); err != nil {
 			return err
 		}
-		select {}
+	}
+	switch *role {
+	case "":
+	case "etcd":
+		return serveEtcd(flag.Arg(0))
 	case "hosts":
-		return serveHosts(context.Background(), flag.Arg(0), flag.Arg(1))
+		return serveHosts(context.Background(), keys)
+	default:
+		return fmt.Errorf("there is no role %q", *role)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -51,5 +74,16 @@ func run() error {
 	if len(phases) == 0 {
 		phases = []string{"storm", "fill", "pause", "resume", "save-each", "destroy-each", "destroy"}
 	}
-	return withRig(ctx, func(ctx context.Context, r *rig) error { return r.drive(ctx, append([]string{"prepare"}, phases...)) })
+	return withRig(ctx, keys, func(ctx context.Context, r *rig) error { return r.drive(ctx, append([]string{"prepare"}, phases...)) })
+}
+
+func serveEtcd(dir string) error {
+	config := embedded.Config{Listen: *listen, Dir: dir}
+	if *keyDir != "" {
+		config.Cert, config.Key, config.CA = filepath.Join(*keyDir, wire.CertFile), filepath.Join(*keyDir, wire.KeyFile), filepath.Join(*keyDir, wire.CAFile)
+	}
+	if _, err := embedded.Start(context.Background(), config); err != nil {
+		return err
+	}
+	select {}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -42,7 +43,7 @@ func (r *paperRuntime) Start(_ context.Context, root snapshot.Root, options sand
 			return nil, err
 		}
 	}
-	return &paperSandbox{runtime: r, root: root, done: make(chan struct{})}, nil
+	return &paperSandbox{id: options.ID, runtime: r, root: root, done: make(chan struct{})}, nil
 }
 
 func (*paperRuntime) Alone(ctx context.Context) (context.Context, func(), error) {
@@ -68,6 +69,10 @@ func (*paperRuntime) WaitForStore()                                      {}
 
 // A paperSandbox saves a real manifest, so that the host's own uploads and the collector have work.
 type paperSandbox struct {
+	// Commands is nil: of those it takes only Exec.
+	host.Commands
+
+	id      string
 	runtime *paperRuntime
 	root    snapshot.Root
 	ended   atomic.Bool
@@ -93,6 +98,28 @@ func (s *paperSandbox) capture(ctx context.Context, more ...snapshot.Blob) (*san
 	root, err := snapshot.Write(ctx, s.runtime.scratch, &snapshot.Manifest{Files: from.Files, Memory: append(more, from.Memory...), State: []byte(rand.Text())})
 	return &sandbox.Capture{Root: root, Needs: class}, err
 }
+
+// answer is a KiB that no other sandbox gives, and no other script gets.
+func answer(id, script string) []byte { return fmt.Appendf(nil, "%-512s%-512s", id, script) }
+
+func (s *paperSandbox) Exec(_ context.Context, req *api.ExecRequest, send func(*api.ExecEvent) error) error {
+	for _, event := range []*api.ExecEvent{
+		{Event: &api.ExecEvent_Started{Started: &api.Started{Command: req.Target.GetKey(), StdoutOffset: req.StdoutOffset}}},
+		{Event: &api.ExecEvent_Stdout{Stdout: answer(s.id, req.Script)[req.StdoutOffset:]}},
+		{Event: &api.ExecEvent_Exit{Exit: &api.Exit{Timing: new(api.Timing)}}},
+	} {
+		if err := s.Err(); err != nil {
+			return err
+		}
+		if err := send(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (*paperSandbox) AwaitWith(_ context.Context, _ *[]byte, wait func() error) error { return wait() }
+func (*paperSandbox) HasStarted(string) bool                                          { return false }
 
 func (s *paperSandbox) Destroy() {
 	if !s.ended.Swap(true) {
