@@ -236,14 +236,24 @@ func (f *roleFlags) checkMember() error {
 	return nil
 }
 
+// openStore waits out an outage, as openLedger does. It fails at once if the store refuses.
+func (f *roleFlags) openStore(ctx context.Context) (blob.Store, error) {
+	defer sayIfSlow("the store")()
+	for {
+		store, err := blob.Open(ctx, f.store)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return store, err
+		}
+		slog.Warn("the store does not answer", "error", err)
+	}
+}
+
 // openBoth returns the ledger, and its cluster's part of the store.
 func (f *roleFlags) openBoth(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, blob.Store, error) {
 	if err := f.checkMember(); err != nil {
 		return nil, nil, err
 	}
-	opened := sayIfSlow("the store")
-	store, err := blob.Open(ctx, f.store)
-	opened()
+	store, err := f.openStore(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
