@@ -23,7 +23,7 @@ TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-no
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm model lint lint-providers generate clean linter minio venv npm run-deps test-deps
+.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm soak model lint lint-providers generate clean linter minio venv npm run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -113,6 +113,10 @@ zdtm: test-deps build
 	@scripts/install.sh debian libaio-dev libcap-dev pkg-config
 	-$(MAKE) -k -C '$(CRIU)/test/zdtm/static'
 	go test -tags slow -count=1 -v -timeout 60m ./test/zdtm -static '$(abspath $(CRIU))/test/zdtm/static'
+
+# A small main job for two hours, in which etcd, the store and every role must level off.
+soak: run-deps build
+	go test -tags slow -count=1 -v -timeout 3h -run LevelsOff ./test/soak -soak 2h
 
 # The control plane under 300,000 sandboxes on paper hosts. `go run ./test/scale -help` lists what SCALE can hold.
 .PHONY: scale

@@ -108,6 +108,7 @@ var elsewhere = map[string]string{
 	"test/faults: ceph && slow": "make faults-slow",
 	"internal/store/blob: ceph": "make faults-slow",
 	"test/zdtm: slow":           "make zdtm",
+	"test/soak: slow":           "make soak",
 }
 
 // choose returns the suites with those names. "known" stands for known-go, known-python and the like.
