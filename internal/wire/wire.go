@@ -89,8 +89,9 @@ func HandlerOptions(classify func(error) *api.Failure) connect.HandlerOption {
 
 // Dialer makes clients of other roles. They share its connections.
 type Dialer struct {
-	HTTP   *http.Client
-	scheme string
+	HTTP    *http.Client
+	inTurns *http.Client
+	scheme  string
 }
 
 // NewDialer returns a Dialer that authenticates with keys.
@@ -112,7 +113,7 @@ func newDialer(keys *Keys, idle time.Duration) *Dialer {
 		MaxConnsPerHost: 2,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}
-	d := &Dialer{HTTP: &http.Client{Transport: transport}, scheme: "https://"}
+	d := &Dialer{HTTP: &http.Client{Transport: transport}, inTurns: &http.Client{Transport: &inTurns{Transport: transport}}, scheme: "https://"}
 	if keys == nil {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		d.scheme = "http://"

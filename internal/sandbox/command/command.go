@@ -90,8 +90,9 @@ type Host struct {
 	ceiling      *cgroup.Group
 	// results counts the commands that have ended and are remembered.
 	results atomic.Int64
-	// waitingBodies is for AwaitWith, in bytes.
+	// waitingBodies and excessBodies are for AwaitWith, in bytes.
 	waitingBodies atomic.Int64
+	excessBodies  atomic.Int64
 	slowFloods    atomic.Bool
 	// mostThreads is the limit on all sandboxes' threads, and crowdedAt when they were last seen near it.
 	mostThreads uint64
