@@ -28,7 +28,7 @@ const patience = 90 * time.Second
 func AddCommands(root *cobra.Command) {
 	AddGroup(root, "Sandboxes",
 		createCommand(), execCommand(), shellCommand(), attachCommand(), logsCommand(), cpCommand(), forwardCommand(),
-		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), resumeCommand(), rmCommand())
+		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), resumeCommand(), rmCommand(), dockerHostCommand())
 	AddGroup(root, "Snapshots and images",
 		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), imageCommand())
 	AddGroup(root, "Operating a cluster",

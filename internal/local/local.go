@@ -20,6 +20,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/gateway/docker"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -295,7 +296,8 @@ export FORKYARD_API_KEY=%[2]s
 export E2B_API_URL=%[1]s
 export E2B_SANDBOX_URL=%[1]s
 export E2B_API_KEY=%[2]s
-`, c.url, c.key)
+export FORKYARD_DOCKER_HOST=%[3]s
+`, c.url, c.key, docker.Host(c.url, c.key))
 	if c.exposed {
 		text += "export FORKYARD_PLAIN_HTTP=1\n"
 	}
