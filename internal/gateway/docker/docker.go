@@ -130,7 +130,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 	return h
 }
 
-var prefix = regexp.MustCompile(`^` + Path + `([^/]*)(/v\d+\.\d+)?`)
+var prefix = regexp.MustCompile(`^` + Path + `([^/]*)(?:/without/([^/]+))?(?:/v\d+\.\d+)?`)
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	match := prefix.FindStringSubmatch(r.URL.Path)
@@ -142,7 +142,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	wire.Trust(r)
 	w.Header().Set("Api-Version", apiVersion)
 	w.Header().Set("Ostype", "linux")
-	http.StripPrefix(match[0], h.routes).ServeHTTP(w, r)
+	ctx := context.WithValue(r.Context(), waivedKey{}, strings.Split(match[2], ","))
+	http.StripPrefix(match[0], h.routes).ServeHTTP(w, r.WithContext(ctx))
 }
 
 func ping(w http.ResponseWriter, _ *http.Request) error {

@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -28,14 +27,20 @@ type execution struct {
 	request      []byte
 }
 
-func (h *Handler) isRunning(ctx context.Context, c *container, key string) (bool, error) {
+// running returns a command, or nil if it is not running.
+func (h *Handler) running(ctx context.Context, c *container, key string) (*api.CommandInfo, error) {
 	res, err := client.Call(ctx, h.yard, h.yard.Guest.ListCommands, c.Target())
-	return slices.ContainsFunc(res.GetCommands(), func(command *api.CommandInfo) bool { return command.Command == key }), err
+	for _, command := range res.GetCommands() {
+		if command.Command == key {
+			return command, nil
+		}
+	}
+	return nil, err
 }
 
 func (h *Handler) checkRunning(ctx context.Context, c *container) error {
-	running, err := h.isRunning(ctx, c, c.mainKey())
-	if err == nil && !running {
+	running, err := h.running(ctx, c, c.mainKey())
+	if err == nil && running == nil {
 		err = conflict("container %s is not running", c.ID)
 	}
 	return err
@@ -165,17 +170,19 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 }
 
 func (h *Handler) inspectExec(w http.ResponseWriter, r *http.Request, e execution) error {
-	answer := object{"ID": r.PathValue("id"), "ContainerID": e.ID, "Running": false, "ExitCode": nil}
+	answer := object{"ID": r.PathValue("id"), "ContainerID": e.ID, "Running": false, "Pid": 0, "ExitCode": nil}
 	ended, known := h.ends.Invalidate(e.key)
 	if !known {
-		running, err := h.isRunning(r.Context(), e.container, e.key)
+		running, err := h.running(r.Context(), e.container, e.key)
 		if err != nil {
 			return err
 		}
-		if answer["Running"] = running; !running {
+		if running != nil {
+			answer["Running"], answer["Pid"] = true, running.Pid
+		} else {
 			ended = e.await(r.Context(), e.key)
 		}
-		if running || api.KindOf(ended.fault) == api.NotFound { // it has yet to start
+		if running != nil || api.KindOf(ended.fault) == api.NotFound { // it has yet to start
 			return reply(w, http.StatusOK, answer)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,18 +73,21 @@ func (h *Handler) findImage(ctx context.Context, what string) (*api.Image, error
 			}
 		}
 	}
-	if id := idPattern.FindStringSubmatch(what); id != nil {
-		all, err := client.Call(ctx, h.yard, h.yard.Yard.ListImages, &api.ListImagesRequest{})
-		if err != nil {
-			return nil, err
-		}
-		for _, image := range all.Images {
-			if strings.HasPrefix(imageID(image), "sha256:"+id[1]) {
-				return image, nil
-			}
-		}
+	found, err := h.withID(ctx, what)
+	if len(found) == 0 {
+		return nil, cmp.Or(err, api.Errorf(api.NotFound, "No such image: %.300s", withTag(what)))
 	}
-	return nil, api.Errorf(api.NotFound, "No such image: %.300s", withTag(what))
+	return found[0], nil
+}
+
+// withID returns an image under each of its names.
+func (h *Handler) withID(ctx context.Context, what string) ([]*api.Image, error) {
+	id := idPattern.FindStringSubmatch(what)
+	if id == nil {
+		return nil, nil
+	}
+	all, err := client.Call(ctx, h.yard, h.yard.Yard.ListImages, &api.ListImagesRequest{})
+	return slices.DeleteFunc(all.GetImages(), func(image *api.Image) bool { return !strings.HasPrefix(imageID(image), "sha256:"+id[1]) }), err
 }
 
 // onImage finds the image that a request's path names before its verb.
@@ -151,6 +155,11 @@ func (h *Handler) tagImage(w http.ResponseWriter, r *http.Request, image *api.Im
 }
 
 func (h *Handler) removeImage(w http.ResponseWriter, r *http.Request, image *api.Image) error {
+	if all, err := h.withID(r.Context(), r.PathValue("name")); err != nil {
+		return err
+	} else if len(all) > 1 {
+		return conflict("unable to delete %s - image is referenced in multiple repositories; give its name", r.PathValue("name"))
+	}
 	if _, err := client.Call(r.Context(), h.yard, h.yard.Yard.DeleteImage, &api.GetRequest{Id: image.Name}); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (h *Handler) mainEntry(ctx context.Context, c *container) (main *api.LogEnt
 
 // liveEntry is mainEntry, but fails for a lost sandbox, whose log is that of its last save.
 func (h *Handler) liveEntry(ctx context.Context, c *container) (*api.LogEntry, error) {
-	if _, err := h.isRunning(ctx, c, c.mainKey()); err != nil {
+	if _, err := h.running(ctx, c, c.mainKey()); err != nil {
 		return nil, err
 	}
 	return h.mainEntry(ctx, c)
@@ -209,12 +209,12 @@ func (h *Handler) stop(w http.ResponseWriter, r *http.Request, c *container) err
 			return api.Errorf(api.Invalid, "t must be a number of seconds")
 		}
 	}
-	switch running, err := h.isRunning(ctx, c, c.mainKey()); {
+	switch running, err := h.running(ctx, c, c.mainKey()); {
 	case api.KindOf(err) == api.SandboxLost && c.AutoRemove:
 		return done(w, c.Destroy(ctx))
 	case err != nil && api.KindOf(err) != api.SandboxLost:
 		return err
-	case !running:
+	case running == nil:
 		return reply(w, http.StatusNotModified, nil)
 	}
 	if err := c.Signal(ctx, c.mainKey(), signal); err != nil {

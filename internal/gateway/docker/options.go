@@ -17,6 +17,11 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
+// waivedKey is for the options that a DOCKER_HOST names after /without/. They are left out, and not refused. None is by default, as a
+// task that needs one would then be scored wrongly. Name one that a framework sends for all tasks, if yours do not need it. It gains no
+// speed. See journal/docker-api.md.
+type waivedKey struct{}
+
 // decode reads a request's body into a struct. An option that is set, and has no field there, is refused by name.
 func decode(r *http.Request, into any) error {
 	var text json.RawMessage
@@ -28,17 +33,19 @@ func decode(r *http.Request, into any) error {
 		return api.Errorf(api.Invalid, "the body is not the JSON of this call, in at most %d bytes: %v", maxJSON, err)
 	}
 	_, _ = io.Copy(io.Discard, r.Body) // or its last newline would be a command's input
-	if names := strangers(all, reflect.TypeOf(into).Elem(), ""); len(names) > 0 {
-		return unsupported(strings.Join(names, ", "))
+	waived, _ := r.Context().Value(waivedKey{}).([]string)
+	names := slices.DeleteFunc(unknownOptions(all, reflect.TypeOf(into).Elem(), ""), func(name string) bool { return slices.Contains(waived, name) })
+	if list := strings.Join(names, ","); list != "" {
+		return unsupported(list + " (if your tasks do not need that, add /without/" + list + " to DOCKER_HOST)")
 	}
 	return nil
 }
 
-func strangers(options object, known reflect.Type, path string) (names []string) {
+func unknownOptions(options object, known reflect.Type, path string) (names []string) {
 	for _, name := range slices.Sorted(maps.Keys(options)) {
 		field, ok := known.FieldByNameFunc(func(field string) bool { return strings.EqualFold(field, name) })
 		if inner, isObject := options[name].(object); ok && isObject && field.Type.Kind() == reflect.Struct {
-			names = append(names, strangers(inner, field.Type, path+name+".")...)
+			names = append(names, unknownOptions(inner, field.Type, path+name+".")...)
 		} else if !ok && isSet(path+name, options[name]) {
 			names = append(names, path+name)
 		}

@@ -172,6 +172,12 @@ def test_an_option_that_is_not_carried_out_is_refused_by_name(flag, name):
     assert cli("ps", "-aq") == ""
 
 
+def test_an_option_can_be_waived_by_name(monkeypatch):
+    monkeypatch.setenv("DOCKER_HOST", os.environ["DOCKER_HOST"] + "/without/HostConfig.CapAdd")
+    cli("run", "--cap-add=SYS_ADMIN", "base", "true")
+    assert "Privileged" in cli("run", "--cap-add=SYS_ADMIN", "--privileged", "base", "true", code=125)
+
+
 def test_it_needs_the_key_and_shows_only_containers(engine, monkeypatch):
     printed = subprocess.run([BINARY, "docker-host"], capture_output=True, text=True).stdout.strip()
     assert printed == os.environ["DOCKER_HOST"] and os.environ["FORKYARD_API_KEY"] not in printed

@@ -10,6 +10,7 @@ import pytest
     [
         ("training_step", ["paused 32 rollouts", "Task 0: 16 of 16 solved", "Task 1: 16 of 16 solved"]),
         ("tree_search", ["only: ['triple', 'triple', 'double', 'add four']"]),
+        ("docker_trainer", ["Rewards: [False, True, False]"]),
         ("swe_agent", ["Before: exit status 1", "+    return sum(values) / len(values)", "After: exit status 0"]),
     ],
 )

@@ -186,3 +186,18 @@ def test_the_command_line_pulls_a_list(registry, logins, tmp_path):
     done = subprocess.run(argv, input="sesame\n", capture_output=True, text=True)
     assert sorted(done.stdout.split()) == references
     assert done.returncode and "/typo" in done.stderr and "1 of 4" in done.stderr
+
+
+def test_docker_pulls_what_it_runs(registry, urls, logins, tmp_path):
+    registry.push("hub/library/for-docker", layer(where=b"mirror"))
+    private = registry.push("private-for-docker", layer(where=b"private"))
+    host = subprocess.check_output([BINARY, "docker-host"], text=True).strip()
+
+    def docker(*args):
+        return subprocess.run(["docker", "--config", tmp_path, "-H", host, *args], capture_output=True, text=True)
+
+    assert "mirror" in docker("cp", docker("create", "for-docker:v1", "true").stdout.strip() + ":/where", "-").stdout
+    logins.write_text("{}")
+    assert docker("pull", private).returncode == 1
+    (tmp_path / "config.json").write_text(json.dumps({"auths": {registry.address: {"auth": BASIC}}}))
+    assert "Downloaded" in docker("pull", private).stdout
