@@ -136,7 +136,7 @@ func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	mux.Handle("GET /reach/{sandbox}", g.guard(http.HandlerFunc(g.serveReach)))
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.Handle(console.Path, console.Handler(g, g.guard))
-	mux.Handle(docker.Path, g.docker)
+	mux.Handle(api.DockerPath, g.docker)
 	mux.HandleFunc("/healthz", g.serveHealth)
 	mux.Handle("/readyz", wire.Health(g.Ready))
 	mux.Handle("/metrics", g.guard(wire.Metrics()))

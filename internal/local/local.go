@@ -20,7 +20,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/gateway/docker"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -297,7 +296,7 @@ export E2B_API_URL=%[1]s
 export E2B_SANDBOX_URL=%[1]s
 export E2B_API_KEY=%[2]s
 export FORKYARD_DOCKER_HOST=%[3]s
-`, c.url, c.key, docker.Host(c.url, c.key))
+`, c.url, c.key, api.DockerHost(c.url, c.key))
 	if c.exposed {
 		text += "export FORKYARD_PLAIN_HTTP=1\n"
 	}

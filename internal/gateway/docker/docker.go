@@ -9,8 +9,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,28 +28,12 @@ import (
 )
 
 const (
-	// Path is followed by a token, and then by Docker's own paths. Its clients send no key, but they keep the path of DOCKER_HOST.
-	Path = "/docker/"
-
 	apiVersion    = "1.44"
 	engineVersion = "25.0.0-forkyard"
 	maxJSON       = 4 << 20
 )
 
-// Host returns the DOCKER_HOST for a gateway's URL and an API key.
-func Host(url, key string) string {
-	_, address, _ := strings.Cut(strings.TrimSuffix(url, "/"), "://")
-	return "tcp://" + address + Path + token(key)
-}
-
-// token stands for a key, since clients print their URLs. It opens nothing but this API.
-func token(key string) string {
-	mac := hmac.New(sha256.New, []byte(key))
-	mac.Write([]byte("docker"))
-	return hex.EncodeToString(mac.Sum(nil)[:16])
-}
-
-// Handler serves Path.
+// Handler serves api.DockerPath.
 type Handler struct {
 	life   context.Context
 	yard   *client.Client
@@ -80,7 +62,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 		}),
 	}
 	for _, key := range keys {
-		h.tokens = append(h.tokens, token(key))
+		h.tokens = append(h.tokens, api.DockerToken(key))
 	}
 	for _, route := range []struct {
 		pattern string
@@ -130,7 +112,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 	return h
 }
 
-var prefix = regexp.MustCompile(`^` + Path + `([^/]*)(?:/without/([^/]+))?(?:/v\d+\.\d+)?`)
+var prefix = regexp.MustCompile(`^` + api.DockerPath + `([^/]*)(?:/without/([^/]+))?(?:/v\d+\.\d+)?`)
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	match := prefix.FindStringSubmatch(r.URL.Path)

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -64,6 +65,18 @@ func (f *flushed) Write(p []byte) (int, error) {
 	return n, errors.Join(err, http.NewResponseController(f.w).Flush())
 }
 
+// byLine gives each line a frame of its own, as docker-py's callers take a frame of a log for a line.
+type byLine struct{ io.Writer }
+
+func (w byLine) Write(p []byte) (int, error) {
+	for line := range bytes.Lines(p) {
+		if _, err := w.Writer.Write(line); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
 func (h *Handler) logs(w http.ResponseWriter, r *http.Request, c *container) error {
 	tail := r.URL.Query().Get("tail")
 	if tail != "" && tail != "all" && tail != "0" {
@@ -78,7 +91,9 @@ func (h *Handler) logs(w http.ResponseWriter, r *http.Request, c *container) err
 	if isOn(r, "follow") {
 		_, _ = to.Write(nil)
 	}
-	err = c.copyOutput(r.Context(), main, output(to, c.Tty, isOn(r, "stdout"), isOn(r, "stderr")), tail != "0", isOn(r, "follow"))
+	out := output(to, c.Tty, isOn(r, "stdout"), isOn(r, "stderr"))
+	out.Stdout, out.Stderr = byLine{out.Stdout}, byLine{out.Stderr}
+	err = c.copyOutput(r.Context(), main, out, tail != "0", isOn(r, "follow"))
 	if err != nil && to.begun {
 		abort(w)
 	}

@@ -53,8 +53,10 @@ func unknownOptions(options object, known reflect.Type, path string) (names []st
 	return names
 }
 
-// unset has the values, other than zero, that clients send for an option that nobody has given.
-var unset = map[string]any{"HostConfig.RestartPolicy.Name": "no", "HostConfig.MemorySwappiness": -1.0}
+// unset has the values, other than zero, that only repeat a default.
+var unset = map[string]any{
+	"HostConfig.RestartPolicy.Name": "no", "HostConfig.MemorySwappiness": -1.0, "HostConfig.LogConfig.Type": "json-file",
+}
 
 func isSet(path string, value any) bool {
 	switch value := value.(type) {
