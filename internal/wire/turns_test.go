@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"net/http"
@@ -9,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/forkyard/forkyard/api"
 )
 
 func TestLargeRequestsArriveAFewAtATime(t *testing.T) {
@@ -21,13 +22,14 @@ func TestLargeRequestsArriveAFewAtATime(t *testing.T) {
 	var read, answered sync.WaitGroup
 	read.Add(calls)
 	go func() {
-		_ = Serve(t.Context(), listener, nil, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_ = Serve(t.Context(), listener, nil, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if n := unread.Add(1); n > largeAtOnce {
 				t.Errorf("%d are on their way", n)
 			}
 			time.Sleep(100 * time.Millisecond)
 			unread.Add(-1)
 			_, _ = io.Copy(io.Discard, r.Body)
+			w.Header().Set("Content-Type", "application/proto")
 			read.Done()
 			read.Wait() // calls that wait keep no other from being sent
 		}))
@@ -35,12 +37,9 @@ func TestLargeRequestsArriveAFewAtATime(t *testing.T) {
 	dialer := NewDialer(nil)
 	for range calls {
 		answered.Go(func() {
-			res, err := dialer.inTurns.Post(dialer.URL(listener.Addr().String()), "", bytes.NewReader(make([]byte, 3<<20)))
-			if err != nil {
+			if _, err := dialer.Guest(listener.Addr().String()).WriteFile(t.Context(), &api.WriteFileRequest{Data: make([]byte, 3<<20)}); err != nil {
 				t.Error(err)
-				return
 			}
-			res.Body.Close()
 		})
 	}
 	answered.Wait()

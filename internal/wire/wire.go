@@ -165,7 +165,7 @@ func (d *Dialer) Host(addr string) apiconnect.HostClient {
 
 // Guest returns a client of the sandboxes on the host at addr.
 func (d *Dialer) Guest(addr string) apiconnect.GuestClient {
-	return apiconnect.NewGuestClient(d.HTTP, d.URL(addr), connect.WithInterceptors(tracing...))
+	return apiconnect.NewGuestClient(d.inTurns, d.URL(addr), connect.WithInterceptors(tracing...))
 }
 
 // Janitor returns a client of the janitor at addr.
