@@ -35,5 +35,5 @@ These commits are in the history through a merge that changed no file. So cherry
 - `pause(deadline=)` has no scene in `make promises`, and its order no test.
 
 ## Found by reading the last changes
-- A rollback's trial counts as a snapshot's, so where other trials have overdrawn the room it too can wait a minute, with a slot that starts need. It should keep the 2 s. A pause waits behind its sandbox's queued snapshot.
+- A pause waits behind its sandbox's queued snapshot.
 - A gateway that has had no fork for 5 s hears of a delay up to 250 ms after its next, which can cost a pause by label a round.

@@ -38,13 +38,14 @@ func (t Trial) Untried() string {
 	return map[Trial]string{NoRoom: "its host had no room for that", HostFault: "a fault of its host spoilt the trial"}[t]
 }
 
-// A trialKind says what will become of the capture: children, a wake, or a resume.
+// A trialKind says what will become of the capture: children, a wake, a resume, or a rollback.
 type trialKind int
 
 const (
 	forSnapshot trialKind = iota
 	forPark
 	forPause
+	forRollback
 )
 
 // trials tries one sandbox's captures.
@@ -176,7 +177,7 @@ func (t *trials) restore(outer context.Context, c *Capture, kind trialKind) erro
 	s.watchdog.noteProgress()
 	defer s.watchdog.noteProgress()
 	ended := make(chan error, 1)
-	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot, trial: true}
+	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot || kind == forRollback, trial: true}
 	opts.BeforeRunning = func() error { return errRebuilt }
 	rt.cfg.Scratch.Hold(root.Packs)
 	go func() {
