@@ -90,9 +90,20 @@ upgrade: build
 	$(MAKE) -C .cache/older build
 	go test -count=1 -v ./test/e2e -run EveryKeyIsRotated -upgrade-from $(CURDIR)/.cache/older/bin/forkyard
 
-release:
-	@scripts/install.sh debian python3 python3-venv
+release: helm
+	@scripts/install.sh debian ca-certificates e2fsprogs python3 python3-venv
 	scripts/release.sh dist all
+
+# The released image and chart on a real API server, kubelet and containerd, in namespaces and cgroups of their own.
+.PHONY: kubernetes helm
+kubernetes: release minio
+	@scripts/install.sh debian $(RUN_PACKAGES) containerd containernetworking-plugins docker-registry gcc iproute2 libc6-dev nftables openssl runc skopeo
+	@scripts/install.sh conda $(CURDIR)/.cache/kubernetes kubelet kubernetes=1.34
+	deploy/etcd.sh build
+	PATH=$(CURDIR)/.cache/kubernetes/bin:$(CURDIR)/.cache/helm/bin:$(CURDIR)/.cache/minio/bin:$$PATH test/kubernetes/run.sh dist
+
+helm:
+	@scripts/install.sh conda $(CURDIR)/.cache/helm helm kubernetes-helm
 
 # The random tests of memory, of files, and of descriptors and process trees, on fresh seeds. `make test` has a short form of each.
 RANDOM_FOR ?= 20m
