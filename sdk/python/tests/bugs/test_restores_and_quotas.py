@@ -53,7 +53,7 @@ class Etcd:
         self.start()
 
     def restore(self, yard):
-        """Does as operations.md says. The roles run on."""
+        """Does as failures.md says. The roles run on."""
         self.stop()
         shutil.rmtree(self.dir)
         self.backup.rename(self.dir)
