@@ -17,7 +17,7 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs default-jdk-headless
-TEST_PACKAGES += docker-registry fakeroot iproute2 lsof maven nftables openssh-client psmisc python3-pip runc unzip
+TEST_PACKAGES += ca-certificates docker-registry fakeroot iproute2 lsof maven nftables openssh-client psmisc python3-pip runc unzip
 TEST_PACKAGES += gdb time valgrind musl-tools python3-psutil python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
 TEST_PACKAGES += $(if $(shell command -v docker),,docker.io)
 TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-notebook libsurefire-java screen strace

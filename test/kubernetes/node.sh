@@ -49,7 +49,7 @@ await() {
 	"$@"
 }
 
-# A kubelet takes the machine for its own. So it sees our cgroups as the roots, our directories, and copies of the sysctls that it would set.
+# A kubelet takes the machine for its own. So it sees our cgroups as the roots, our cores and directories, and copies of the sysctls that it would set.
 confine() {
 	local all name
 	all=$(hierarchies)
@@ -68,6 +68,8 @@ confine() {
 		echo "${name#*=}" >"sysctl/${name##*/}"
 		mount --bind "sysctl/${name##*/}" "/proc/sys/${name%=*}"
 	done
+	cp /sys/fs/cgroup/cpuset/cpuset.cpus cores
+	mount --bind cores /sys/devices/system/cpu/online
 	printf '127.0.0.1 localhost\n%s node\n' $NODE_IP >hosts
 	mount --bind hosts /etc/hosts
 	hostname node
@@ -81,13 +83,14 @@ confine() {
 	END
 }
 
+# Our registry has no TLS.
+skopeo() { command skopeo "$@" --dest-tls-verify=false; }
+
 start_containerd() {
 	cat >registry.yaml <<-END
 		{version: 0.1, storage: {filesystem: {rootdirectory: /var/lib/registry}}, http: {addr: "127.0.0.1:5000"}}
 	END
 	daemon registry docker-registry serve registry.yaml
-	export CONTAINERS_REGISTRIES_CONF=$PWD/registries.conf
-	printf '[[registry]]\nlocation = "localhost:5000"\ninsecure = true\n' >registries.conf
 	await skopeo copy docker-archive:pause.tar docker://localhost:5000/pause:1
 	mkdir cni
 	cat >cni/pods.conflist <<-END

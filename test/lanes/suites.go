@@ -94,6 +94,7 @@ var suites = []*suite{
 	{name: "fixed-python", tier: inCI, lanes: 20, cores: 2, needs: append([]string{"released"}, pythonNeeds...), reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
 	{name: "faults", tier: inCI, lanes: 2, cores: 5, needs: []string{"compile", "binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
 	{name: "minio", tier: inCI, lanes: 1, cores: 2, needs: []string{"race", "minio"}, packages: []string{"internal/store/blob"}, constraint: "minio", flags: []string{"-race", "-tags", "minio"}},
+	{name: "chart", tier: inCI, lanes: 1, cores: 2, needs: []string{"race", "binary", "base", "minio", "helm"}, reads: []string{product, "deploy/helm", "scripts/image.sh"}, packages: []string{"test/kubernetes"}, flags: race},
 	{name: "stock", tier: inCI, lanes: 1, cores: 8, needs: []string{"guest"}, reads: []string{product, "deploy", "test/stock", "internal/sandbox"}, script: []string{"test/stock/run.sh"}},
 	{name: "demo", tier: inCI, lanes: 1, cores: 2, needs: []string{"binary", "base"}, reads: clusterReads, script: []string{"make", "demo"}},
 
