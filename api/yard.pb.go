@@ -1507,12 +1507,14 @@ func (x *Snapshot) GetUntried() string {
 }
 
 type Image struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Spec          *Spec                  `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
-	Created       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created,proto3" json:"created,omitempty"`
-	LogicalBytes  uint64                 `protobuf:"varint,5,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest       string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Spec         *Spec                  `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
+	Created      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created,proto3" json:"created,omitempty"`
+	LogicalBytes uint64                 `protobuf:"varint,5,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// If the cluster pulled it: the digest of its manifest in the registry, with which REPOSITORY@MANIFEST names the same image for ever.
+	Manifest      string `protobuf:"bytes,121,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1582,13 @@ func (x *Image) GetLogicalBytes() uint64 {
 		return x.LogicalBytes
 	}
 	return 0
+}
+
+func (x *Image) GetManifest() string {
+	if x != nil {
+		return x.Manifest
+	}
+	return ""
 }
 
 // Target opens every call to one sandbox.
@@ -2829,7 +2838,9 @@ type ImportImageRequest struct {
 	Stacked bool `protobuf:"varint,60,opt,name=stacked,proto3" json:"stacked,omitempty"`
 	// If the name is taken by then, that image stays, and is the answer. Off, as importing again is how an image is replaced.
 	// A pull turns it on, so that a name keeps its content though its tag moves. It gains no speed. See journal/images-by-reference.md.
-	IfAbsent      bool `protobuf:"varint,120,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfAbsent bool `protobuf:"varint,120,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// As in Image.
+	Manifest      string `protobuf:"bytes,121,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2897,6 +2908,13 @@ func (x *ImportImageRequest) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *ImportImageRequest) GetManifest() string {
+	if x != nil {
+		return x.Manifest
+	}
+	return ""
 }
 
 type PullImageRequest struct {
@@ -6609,13 +6627,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\auntried\x187 \x01(\tR\auntried\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x01\n" +
 	"\x05Image\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12%\n" +
 	"\x04spec\x18\x03 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12#\n" +
-	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\"\x86\x01\n" +
+	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12\x1a\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\"\x86\x01\n" +
 	"\x06Target\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -6726,13 +6745,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\"\x98\x01\n" +
+	"\bMODIFIED\x10\x03\"\xb4\x01\n" +
 	"\x12ImportImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
 	"\x03tar\x18\x03 \x01(\fR\x03tar\x12\x18\n" +
 	"\astacked\x18< \x01(\bR\astacked\x12\x1b\n" +
-	"\tif_absent\x18x \x01(\bR\bifAbsent\"h\n" +
+	"\tif_absent\x18x \x01(\bR\bifAbsent\x12\x1a\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\"h\n" +
 	"\x10PullImageRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +

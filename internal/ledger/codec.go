@@ -219,7 +219,8 @@ func decodeSnapshot(p kv.Pair) (*Snapshot, error) {
 }
 
 func (i *Image) encode() ([]byte, error) {
-	return (&Snapshot{Root: i.Root, Needs: i.Needs, Spec: i.Spec, Created: i.Created, LogicalBytes: i.LogicalBytes}).encode()
+	// An image's parent is its manifest in a registry.
+	return (&Snapshot{Root: i.Root, Needs: i.Needs, Spec: i.Spec, Created: i.Created, LogicalBytes: i.LogicalBytes, Parent: i.Manifest}).encode()
 }
 
 func decodeImage(p kv.Pair) (*Image, error) {
@@ -228,6 +229,7 @@ func decodeImage(p kv.Pair) (*Image, error) {
 		return nil, err
 	}
 	i := &Image{Name: strings.TrimPrefix(p.Key, imagePrefix), Root: s.Root, Needs: s.Needs, Spec: s.Spec, Created: s.Created, LogicalBytes: s.LogicalBytes}
+	i.Manifest = s.Parent
 	i.landed(p.Rev)
 	return i, nil
 }

@@ -239,6 +239,7 @@ type Image struct {
 	LogicalBytes uint64
 	Root         snapshot.Root
 	Needs        string
+	Manifest     string
 
 	// Rev is zero for an image that is to be created. To replace one, set the
 	// fields of the record that GetImage returned.
@@ -248,7 +249,7 @@ type Image struct {
 
 // API describes i to clients.
 func (i *Image) API() *api.Image {
-	return &api.Image{Name: i.Name, Digest: i.Root.Digest().String(), Spec: i.Spec, Created: timestamp(i.Created), LogicalBytes: i.LogicalBytes}
+	return &api.Image{Name: i.Name, Digest: i.Root.Digest().String(), Spec: i.Spec, Created: timestamp(i.Created), LogicalBytes: i.LogicalBytes, Manifest: i.Manifest}
 }
 
 func (i *Image) String() string      { return "image " + i.Name }

@@ -103,6 +103,15 @@ async def test_a_name_keeps_its_content_until_it_is_deleted(yard, registry, labe
     assert await version() == b"2"
 
 
+async def test_the_manifest_names_what_was_pulled_after_its_tag_has_moved(yard, registry, labels):
+    reference = registry.push("recorded", layer(version=b"1"))
+    (pulled,) = await (await yard.prefetch([reference])).wait()
+    registry.push("recorded", layer(version=b"2"))
+    assert [image.manifest for image in await yard.images() if image.name == reference] == [pulled.manifest]
+    box = await yard.create(f"{registry.address}/recorded@{pulled.manifest}", labels=labels)
+    assert await box.read("/version") == b"1"
+
+
 async def test_a_cut_layer_is_resumed_and_a_long_pull_costs_no_patience(registry, labels, yard):
     data = os.urandom(3 * MIB)
     reference, blob, times = registry.push("cut", layer(data=data)), digest(layer(data=data)), []

@@ -119,6 +119,8 @@ class Image:
     spec: Spec
     created: datetime | None
     logical_bytes: int
+    #: If the cluster pulled it, its digest in the registry: `REPOSITORY@MANIFEST` names the same image for ever.
+    manifest: str = ""
 
 
 @dataclass(frozen=True)
