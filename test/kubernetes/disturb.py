@@ -21,7 +21,8 @@ DISTURBANCES = {
         kubectl label node node forkyard/host=true""",
     "a new installation": """helm get values yard -n forkyard -o yaml >values.yaml
         helm uninstall yard -n forkyard --wait --cascade foreground
-        helm install yard forkyard-*.tgz -n forkyard -f values.yaml""",
+        helm install yard forkyard-*.tgz -n forkyard -f values.yaml
+        name_service""",
 }
 KILL = f"""id=$(kubectl get {HOSTS} -o jsonpath='{{..containerID}}')
     ctr -n k8s.io task kill -s KILL ${{id#*//}}"""
@@ -75,6 +76,20 @@ def nothing_is_lost_under_load(yard: Client) -> None:
         client.result()
 
 
+def new_clients_are_served_without_etcd(yard: Client) -> None:
+    box = yard.create("base", memory_mb=256)
+    box.exec(COUNTER)
+    shell("kill -STOP $YARD_ETCD_PID")
+    try:
+        time.sleep(20)
+        for expected in range(1, 5):
+            with Client(patience=20) as new:
+                count(new.sandbox(box.id), expected)
+    finally:
+        shell("kill -CONT $YARD_ETCD_PID")
+    print("without etcd: new clients are served")
+
+
 def a_killed_host_is_reported(yard: Client) -> None:
     box = yard.create("base", memory_mb=256)
     box.exec(COUNTER)
@@ -95,4 +110,5 @@ def a_killed_host_is_reported(yard: Client) -> None:
 if __name__ == "__main__":
     with Client() as cluster:
         nothing_is_lost_under_load(cluster)
+        new_clients_are_served_without_etcd(cluster)
         a_killed_host_is_reported(cluster)

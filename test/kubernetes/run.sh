@@ -45,8 +45,16 @@ start_etcd_and_store() {
 	export FORKYARD_ETCD=https://$NODE_IP:12379 FORKYARD_STORE="s3://forkyard:forkyard-secret@$NODE_IP:9000/forkyard?tls=0"
 	daemon yard-etcd "$checkout/bin/etcd" --data-dir etcd1/data --listen-client-urls "$FORKYARD_ETCD" --advertise-client-urls "$FORKYARD_ETCD" \
 		--listen-peer-urls http://127.0.0.1:12380 --client-cert-auth --trusted-ca-file etcd1/ca.pem --cert-file etcd1/cert.pem --key-file etcd1/key.pem
+	export YARD_ETCD_PID=$!
 	mkdir -p minio/forkyard
 	daemon minio env MINIO_ROOT_USER=forkyard MINIO_ROOT_PASSWORD=forkyard-secret MINIO_UPDATE=off minio server --certs-dir minio-certs minio
+}
+
+# name_service stands in for the cluster's DNS.
+name_service() {
+	local services
+	services=$(kubectl -n forkyard get service -o jsonpath='{range .items[*]}{.spec.clusterIP} {.metadata.name}.forkyard.svc{"\n"}{end}')
+	printf '%s\n' "$(grep -v '\.svc$' /etc/hosts)" "$services" >/etc/hosts
 }
 
 describe() {
@@ -64,8 +72,8 @@ inside() {
 	trap 'describe >&2 || true; uninstall' EXIT
 	start_etcd_and_store
 	eval "$(block 1)"
-	# The cluster has no DNS.
-	kubectl -n forkyard get service yard-gateway -o jsonpath='{.spec.clusterIP} yard-gateway.forkyard.svc' >>/etc/hosts
+	name_service
+	export -f name_service
 	eval "$(block 2)"
 	venv/bin/python "$here/disturb.py"
 	forkyard fsck

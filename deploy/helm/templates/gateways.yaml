@@ -21,16 +21,20 @@ spec:
           # The Service takes a moment to stop sending it connections.
           lifecycle:
             preStop: {sleep: {seconds: 3}}
+{{- /* While etcd is away no gateway is ready, yet each serves running sandboxes. Clients then reach them by the second Service. */}}
+{{- range list "gateway" "any-gateway" }}
 ---
 apiVersion: v1
 kind: Service
 metadata:
-  {{- include "forkyard.metadata" $gateway | nindent 2 }}
-  annotations: {{ toJson .Values.gateways.service.annotations }}
+  {{- include "forkyard.metadata" (list $ .) | nindent 2 }}
+  annotations: {{ toJson $.Values.gateways.service.annotations }}
 spec:
-  type: {{ .Values.gateways.service.type }}
+  type: {{ $.Values.gateways.service.type }}
+  publishNotReadyAddresses: {{ eq . "any-gateway" }}
   selector: {{- include "forkyard.labels" $gateway | nindent 4 }}
   ports:
     - {name: api, port: 7780, targetPort: api}
+{{- end }}
 ---
 {{ include "forkyard.disruptionBudget" $gateway }}
