@@ -3,7 +3,7 @@
 #
 #   image.sh PROGRAM NAME:TAG OUT
 #
-# Beside the program it has mkfs.ext4 and Mozilla's authorities, from this machine's Debian packages, and no shell.
+# Beside the program it has mkfs.ext4, sh (for `forkyard doctor`) and Mozilla's authorities, from this machine's Debian packages.
 # It needs neither root nor a container engine. See journal/kubernetes.md.
 set -euo pipefail
 (($# == 3)) || { sed -n '2,4p' "$0" >&2 && exit 2; }
@@ -35,7 +35,8 @@ digest() { sha256sum "$1" | cut -d' ' -f1; }
 mkdir -p "$root"/{etc/ssl/certs,run/lock,var/lib/{forkyard,dpkg/status.d}} "$layout/blobs/sha256"
 install -dm1777 "$root/tmp" "$root/var/tmp"
 install -Dm755 -t "$root/usr/bin" "$program"
-for file in /sbin/mkfs.ext4 $(ldd /sbin/mkfs.ext4 | grep -o '/[^ ]*'); do
+# Given several programs, ldd names them as well as their libraries.
+for file in $(ldd /sbin/mkfs.ext4 /bin/sh | grep -o '/[^ :]*' | sort -u); do
 	install -Dm755 "$file" "$root$file"
 	credit "$(realpath "$file")"
 done

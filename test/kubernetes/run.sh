@@ -76,6 +76,7 @@ inside() {
 	export -f name_service
 	eval "$(block 2)"
 	venv/bin/python "$here/disturb.py"
+	kubectl -n forkyard exec daemonset/yard-host -- forkyard doctor --dir /var/lib/forkyard
 	forkyard fsck
 	forkyard status
 	uninstall
