@@ -62,16 +62,24 @@ type Info struct {
 // Credentials that expire come from the machine's or the pod's role, or from a file in AWS's form, and are renewed.
 // With neither those nor a key, they come from the AWS_* variables.
 func Open(ctx context.Context, url string) (Store, error) {
-	scheme, rest, found := strings.Cut(url, "://")
-	switch {
-	case !found:
-		return openDir(url)
-	case scheme == "file":
-		return openDir(rest)
-	case scheme == "s3":
+	if err := CheckURL(url); err != nil {
+		return nil, err
+	} else if rest, ok := strings.CutPrefix(url, "s3://"); ok {
 		return openS3(ctx, rest)
 	}
-	return nil, fmt.Errorf("unknown kind of store %q: use a directory or s3://", scheme)
+	return openDir(strings.TrimPrefix(url, "file://"))
+}
+
+// CheckURL says what is wrong with the form of a store's URL. It asks no server.
+func CheckURL(url string) (err error) {
+	switch scheme, rest, found := strings.Cut(url, "://"); {
+	case !found || scheme == "file":
+	case scheme == "s3":
+		_, err = parseS3(rest)
+	default:
+		err = fmt.Errorf("unknown kind of store %q: use a directory or s3://", scheme)
+	}
+	return err
 }
 
 // Replicated reports whether the store is a service of its own, as opposed to one copy on this machine.
