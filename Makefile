@@ -162,7 +162,7 @@ linter:
 minio:
 	@scripts/install.sh conda $(CURDIR)/.cache/minio minio minio-server
 
-venv: $(VENV)/ready
+venv: $(VENV)/ready $(VENV)/wheels/ready
 
 npm: $(E2B_JS)/node_modules
 
@@ -175,6 +175,11 @@ test-deps:
 $(VENV)/ready: sdk/python/pyproject.toml | test-deps
 	python3 -m venv $(VENV)
 	$(VENV)/bin/pip install -q --disable-pip-version-check -e './sdk/python[test]'
+	touch $@
+
+# What a test installs in a sandbox. The base image has this machine's Debian, and so its Python.
+$(VENV)/wheels/ready: $(VENV)/ready
+	$(VENV)/bin/pip download -q --disable-pip-version-check --only-binary=:all: --python-version "$$(/usr/bin/python3 -V | cut -d' ' -f2)" -d $(@D) openai==3.80.0
 	touch $@
 
 # Debian 12's Node is too old for the E2B SDK, so there npm installs a newer one beside it.

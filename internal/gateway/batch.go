@@ -68,6 +68,9 @@ func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.
 
 // Resume implements Yard.
 func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
+	if err := g.checkLevelTwo(&api.Spec{Services: req.Services}); err != nil {
+		return err
+	}
 	ctx = phase.Begin(ctx)
 	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRoundFor(req), listedOnce, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {

@@ -107,7 +107,7 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	}
 	spec, labels := inherit(from.spec, req.Spec), merged(from.labels, req.Labels)
 	// The ledger bounds the labels, as it did the snapshot's: whatever was saved can be forked.
-	if err := checkSpec(spec); err != nil {
+	if err := cmp.Or(checkSpec(spec), g.checkLevelTwo(spec)); err != nil {
 		return nil, 0, err
 	}
 	timing.EtcdUs += lap(&began)

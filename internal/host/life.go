@@ -178,6 +178,9 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.failLocked(b, in.LostMemory())
 				return errMoved // the gateway then finds it lost, and recovers it
 			}
+			if err := h.moveServicesLocked(b, req.Services); err != nil {
+				return err
+			}
 			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
 				err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 					next.NoteIdleCall(req.Key)
@@ -268,6 +271,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			}
 		}
 		next.Claim(h.self.ID, req.Key)
+		next.Spec = next.Spec.WithMoved(req.Services)
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
 	}
 	for i, err := range h.commitEach(commits) {

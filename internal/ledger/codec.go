@@ -192,7 +192,7 @@ func sandboxOf(p kv.Pair, m *recordpb.Sandbox, root snapshot.Root) (*Sandbox, er
 
 func (s *Snapshot) encode() ([]byte, error) {
 	return marshal(&recordpb.Snapshot{
-		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec, Labels: s.Labels,
+		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Created: encodeTime(s.Created), Expires: encodeTime(s.Expires),
 		Parent: s.Parent, Sandbox: s.Sandbox, NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes, Home: string(s.Home),
 		Untried: s.Untried,

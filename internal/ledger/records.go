@@ -108,7 +108,7 @@ func (s *Sandbox) NeverRan() bool {
 // API describes s to clients. host is its incarnation's status, unless it is paused.
 func (s *Sandbox) API(host Status) *api.Sandbox {
 	out := &api.Sandbox{
-		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Epoch: s.Epoch, Spec: s.Spec, Labels: s.Labels,
+		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Epoch: s.Epoch, Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Parent: s.Parent, Saved: s.Saved, Created: timestamp(s.Created), OnHold: s.Paused() && s.OnHold,
 	}
 	if !s.Paused() {
@@ -196,7 +196,7 @@ type Snapshot struct {
 // API describes s to clients.
 func (s *Snapshot) API() *api.Snapshot {
 	return &api.Snapshot{
-		Id: s.ID, Parent: s.Parent, Sandbox: s.Sandbox, Digest: s.Root.Digest().String(), Spec: s.Spec, Labels: s.Labels,
+		Id: s.ID, Parent: s.Parent, Sandbox: s.Sandbox, Digest: s.Root.Digest().String(), Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Created: timestamp(s.Created), Expires: timestamp(s.Expires), NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes,
 		Untried: s.Untried,
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -74,6 +75,7 @@ type captures struct {
 type instant struct {
 	clocks   jail.Clocks
 	commands *command.CommandTable
+	requests []*service.OpenRequest
 	tree     snapshot.Tree
 	image    *process.Image
 	agenda   *Agenda
@@ -189,6 +191,9 @@ func (cs *captures) captureParked(ctx context.Context, sink pack.Sink, leaves bo
 	if at.commands, err = s.commands.Save(ctx, leaves); err != nil {
 		return nil, err
 	}
+	if at.requests, err = s.services.Save(ctx, leaves); err != nil {
+		return nil, err
+	}
 	if at.tree, err = s.Disks.main.Capture(ctx, sink); err != nil {
 		return nil, err
 	}
@@ -210,7 +215,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.Disks.growth.after(s.Disks.main.Used(), at.tree),
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 
-		LeftImageUnixNs: s.leftImage.UnixNano(),
+		LeftImageUnixNs: s.leftImage.UnixNano(), Requests: at.requests,
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)

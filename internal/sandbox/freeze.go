@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -58,6 +59,7 @@ func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdl
 		f.endHold()
 		return nil, err
 	}
+	s.services.Hold()
 	f.at.clocks, f.checkKills = s.clock.read(), cs.watchFrozen(r)
 	// A command that has ended must be in the table as such: no process is left to say so.
 	if err := r.jail.Sync(ctx); err != nil {
@@ -78,11 +80,15 @@ func (f *freeze) thaw() {
 	f.endHold()
 	f.at.stopped = time.Since(f.began)
 	f.sandbox.commands.Release()
+	f.sandbox.services.Release()
 }
 
 // readAll takes the commands, the files and the processes. how says only what becomes of the last.
 func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOptions) (err error) {
 	if f.at.commands, err = f.sandbox.commands.Save(ctx, leaves); err != nil {
+		return err
+	}
+	if f.at.requests, err = f.sandbox.services.Save(ctx, leaves); err != nil {
 		return err
 	}
 	var files sync.WaitGroup
@@ -106,11 +112,12 @@ func (f *freeze) readProcesses(ctx context.Context, how process.CaptureOptions) 
 	s := f.sandbox
 	f.resets = f.run.jail.Network().Outbound() > 0
 	how.Reader, how.Sink, how.External = s.rt.cfg.Chunks, cmp.Or(how.Sink, f.sink), s.commands.Streams()
+	maps.Copy(how.External, s.services.Streams())
 	how.FailedReads, how.Unshared = s.rt.failedReads, s.Scratch.wrote
 	if f.pending, err = f.frozen.Capture(ctx, how); err != nil {
 		return err
 	}
-	if s.commands.Ending() {
+	if s.commands.Ending() || s.services.Flowing() {
 		f.pending.NextTimer = 0
 	}
 	f.agenda = s.jobs.agendaOf(f.pending)

@@ -63,6 +63,7 @@ func (l *launcher) retire(r *run) {
 	s.mu.Unlock()
 	r.jail.Kill()
 	s.commands.Disconnect()
+	s.services.Disconnect()
 	// Waiting lets the next run take the same file locks, and the host count the memory as free.
 	r.close()
 }

@@ -43,6 +43,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -100,6 +101,7 @@ type Runtime struct {
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	commands *command.Host
+	services *service.Host
 	stalls   *stall.Tracker
 	health   *health.Monitor
 	grown    hostGrowth
@@ -178,6 +180,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
 	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk, Store: cfg.Store})
+	rt.services = rt.newServiceHost()
 	rt.commands = command.NewHost(cfg.Ceiling, cfg.StreamMemory, cfg.Dir, cfg.AdmitCapture)
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*command.Table).Connect
@@ -231,6 +234,7 @@ func (rt *Runtime) Close() error {
 	rt.stop()
 	rt.work.Wait()
 	rt.commands.Close()
+	rt.services.Close()
 	rt.overruns.Close()
 	return errors.Join(rt.jails.Close(), rt.disks.Close(), rt.pager.Close())
 }

@@ -101,6 +101,7 @@ func (p *parking) dropProcesses() {
 		s.commands.Hold() // these deaths are no results
 		s.launcher.retire(r)
 	}
+	s.services.Close()
 	s.parking.setImage(&process.Image{}, 0)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
@@ -47,6 +48,7 @@ type Sandbox struct {
 	Resources Resources
 	Scratch   Scratch
 	commands  *command.Table
+	services  *service.Table
 	stalls    *stall.Meter
 	launcher  launcher
 	captures  captures
@@ -218,6 +220,7 @@ func (s *Sandbox) Usage() *api.Usage {
 	usage := &api.Usage{Parked: r == nil, CpuUs: s.Resources.cpuMicros, Warnings: s.warnings}
 	s.mu.Unlock()
 	usage.Held = s.stalls.Reason()
+	usage.Warnings = slices.Concat(usage.Warnings, s.services.Troubles())
 	if d != nil {
 		usage.DiskBytes = uint64(d.Used())
 	}
@@ -271,6 +274,7 @@ func (s *Sandbox) free() {
 		r.close()
 	}
 	s.commands.Close()
+	s.services.Close()
 	s.stalls.Close()
 	s.Disks.close(d)
 	s.rt.cfg.Scratch.Release(slices.Concat(s.Scratch.origin, imagePacks(s.parking.image)))

@@ -89,7 +89,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		return nil, err
 	}
 	if opts.trial {
-		state.Commands, state.Agenda = nil, nil // they are only copied, and nobody is to be told of them
+		state.Commands, state.Agenda, state.Requests = nil, nil, nil // they are only copied, and nobody is to be told of them
 	}
 	s := rt.newSandbox(root, manifest, state, opts)
 	if !opts.Child {
@@ -98,6 +98,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
 	s.commands = s.newTable(state.Commands, opts.Child && !own)
+	s.services = rt.services.NewTable(forServices{s}, s.id, s.spec.Services, state.Requests, opts.Child)
 	if !opts.Child {
 		s.jobs.reviewDisplacement(opts.Displaced, state.Commands)
 	}
@@ -107,6 +108,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	if err := rt.add(s); err != nil {
 		rt.cfg.Scratch.Release(s.Scratch.origin)
 		s.stalls.Close()
+		s.services.Close()
 		return nil, err
 	}
 	ctx, cancel := s.bind(ctx)
@@ -197,6 +199,11 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 		if s.fromImage {
 			_ = s.Disks.rootFS().MakeWorkdir(workdir) // or else its commands say what is wrong
 		}
+		if child { // a resume has the names already
+			if err := (forServices{s}).name(); err != nil {
+				return err
+			}
+		}
 		if err := l.launch(ctx, image, options); err != nil {
 			return err
 		}
@@ -206,7 +213,7 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 		}
 		return nil
 	}
-	if err := s.Disks.rootFS().Furnish(workdir); err != nil {
+	if err := cmp.Or(s.Disks.rootFS().Furnish(workdir), forServices{s}.name()); err != nil {
 		return err
 	}
 	return l.launch(ctx, nil, options)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -139,7 +140,7 @@ func inputEvents(thread int, except uint64) int16 {
 		return 0
 	}
 	defer closeAll(fd)
-	return poll(uintptr(fd), unix.POLLIN)
+	return hostend.Poll(fd, unix.POLLIN)
 }
 
 func (t *Table) beginEndingLocked(c *command, status unix.WaitStatus) {
@@ -172,7 +173,7 @@ func (o *output) spent() bool { return o.file == nil || o.atEOF }
 
 // checkDrained reports whether all has been read that o's pipe held when the command's first process ended.
 func (o *output) checkDrained() bool {
-	o.drained = o.drained || o.spent() || o.late > maxDrain || !o.reading && !ready(o.file, unix.POLLIN)
+	o.drained = o.drained || o.spent() || o.late > maxDrain || !o.reading && !hostend.Ready(o.file, unix.POLLIN)
 	return o.drained
 }
 
@@ -294,7 +295,7 @@ func (t *Table) loosenPipes(busyLocked func() bool) {
 
 // flowing reports whether c's pipes have bytes that have yet to be kept.
 func (c *command) flowing() bool {
-	return slices.ContainsFunc(c.outputs[:], func(o output) bool { return !o.spent() && (o.reading || ready(o.file, unix.POLLIN)) })
+	return slices.ContainsFunc(c.outputs[:], func(o output) bool { return !o.spent() && (o.reading || hostend.Ready(o.file, unix.POLLIN)) })
 }
 
 // endLocked gives an ending command its result. The table is not held.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 )
 
@@ -176,14 +177,14 @@ func (t *Table) Flowing() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.stirred || slices.ContainsFunc(t.list, func(c *command) bool {
-		return c.Ending != nil || c.feeding && ready(c.input, unix.POLLOUT) || ready(c.outputs[0].file, unix.POLLIN) || ready(c.outputs[1].file, unix.POLLIN)
+		return c.Ending != nil || c.feeding && hostend.Ready(c.input, unix.POLLOUT) || hostend.Ready(c.outputs[0].file, unix.POLLIN) || hostend.Ready(c.outputs[1].file, unix.POLLIN)
 	})
 }
 
 // Connect takes over the streams of a jail in which the commands were restored, and releases the table.
 func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	for id, f := range streams {
-		if streams[id], err = adopt(f); err != nil {
+		if streams[id], err = hostend.Adopt(f); err != nil {
 			for _, f := range streams {
 				closeFile(f)
 			}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
@@ -205,7 +206,7 @@ func (c *command) openPipes(program *jail.Command) (theirs []int, err error) {
 			ends[0], ends[1] = ends[1], ends[0]
 		}
 		program.Files[i], theirs = ends[1], append(theirs, ends[1])
-		if *ours, err = hostEnd(ends[0]); err != nil {
+		if *ours, err = hostend.New(ends[0]); err != nil {
 			return theirs, err
 		}
 	}
@@ -220,7 +221,7 @@ func (c *command) openTerminal(ctx context.Context, j *jail.Jail, program *jail.
 		return nil, err
 	}
 	program.Files = [3]int{slave, slave, slave}
-	if c.input, err = hostEnd(master); err == nil {
+	if c.input, err = hostend.New(master); err == nil {
 		c.outputs[0].file = c.input
 		err = resize(c.input, size)
 	}

@@ -60,6 +60,8 @@ class Spec:
     workdir: str
     still_between_calls: bool
     startup: Startup
+    #: The "url" of each, and any "headers", without their values.
+    services: dict[str, dict[str, object]]
 
 
 @dataclass(frozen=True)
