@@ -265,7 +265,7 @@ def test_bad_requests_are_the_programs_own(yard, model):
     assert status("--path-as-is http://model/%2e%2e/admin") == 400
     assert status("-H 'Host: other' http://model") == 421
     assert status("-H 'Upgrade: websocket' http://model") == 426
-    assert status("-H \"Long: $(printf %070000d 0)\" http://model") == 400
+    assert status('-H "Long: $(printf %070000d 0)" http://model') == 400
     assert status("-T /large http://model") == 413
     assert model.calls.empty()
     asking = box.start(ASK)
