@@ -91,7 +91,7 @@ func (r *run) threads() map[int]uint32 {
 func (j *jobs) reviewDisplacement(away time.Duration, table *command.CommandTable) {
 	s := j.sandbox
 	due := j.agenda.GetDueNs()
-	hadWork := s.services.Waiting() || len(j.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.clock.now()) < away
+	hadWork := s.services.Open() || len(j.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.clock.now()) < away
 	awaited := slices.ContainsFunc(table.GetCommands(), func(c *command.CommandState) bool { return c.Exit == nil && c.Awaited && !c.Background })
 	if away > stall.Tolerated && hadWork && !awaited && !s.spec.GetStillBetweenCalls() {
 		s.commands.Owe(away)

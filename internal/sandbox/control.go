@@ -28,11 +28,14 @@ type Activity struct {
 	Priority                jail.Priority
 }
 
+// attendedLocked reports whether a call is under way. One that waits for a service is as good as none: an agent inside makes its whole rollout in one.
+func (s *Sandbox) attendedLocked() bool { return s.calls > 0 && !s.services.Waiting() }
+
 // Activity makes no system call.
 func (s *Sandbox) Activity() Activity {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.calls > 0, LastCall: s.idleSince, ResidentSince: s.residentSince}
+	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.attendedLocked(), LastCall: s.idleSince, ResidentSince: s.residentSince}
 	if s.run != nil {
 		a.Priority = s.run.jail.Priority()
 	}

@@ -7,9 +7,11 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
 )
 
@@ -62,4 +64,11 @@ func (s forServices) listen(r *run) (*os.File, error) {
 		return nil, nil
 	}
 	return r.jail.Network().ListenForServices()
+}
+
+// reviewPause is for a resume. To a process that waits for a service, the wall clock's leap is only a slow answer, unless it gives up for it.
+func (s forServices) reviewPause(state *State) {
+	if deadline, ok := state.Agenda.GetWallDeadlines()[process.Askers]; ok && deadline <= time.Now().UnixNano() {
+		s.services.MarkOverdue()
+	}
 }

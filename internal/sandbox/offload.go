@@ -19,7 +19,7 @@ func (s *Sandbox) Offload(ctx context.Context) (tried bool, err error) {
 
 func (p *parking) offloadIfIdle(ctx context.Context) (tried bool, err error) {
 	s := p.sandbox
-	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
+	if s.Activity().InCall || !s.gate.TryAcquire(wholeGate) {
 		return false, nil
 	}
 	defer s.gate.Release(wholeGate)

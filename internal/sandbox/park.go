@@ -59,11 +59,11 @@ func (s *Sandbox) ParkIfIdle(ctx context.Context) (bool, error) {
 
 func (p *parking) parkIfIdle(ctx context.Context) (bool, error) {
 	s := p.sandbox
-	if s.inCall() || !s.gate.TryAcquire(wholeGate) {
+	if s.Activity().InCall || !s.gate.TryAcquire(wholeGate) {
 		return false, nil
 	}
 	defer s.gate.Release(wholeGate)
-	if r := s.current(); r == nil || s.life.Err() != nil || r.jail.Network().Connections() > 0 && !s.spec.GetStillBetweenCalls() {
+	if r := s.current(); r == nil || s.life.Err() != nil || r.jail.Network().Connections() > 0 && (!s.spec.GetStillBetweenCalls() || s.inCall()) {
 		return false, nil
 	}
 	ctx, finish := s.untilCalled(ctx)

@@ -20,7 +20,7 @@ func (p *parking) limitNapLocked() {
 		defer s.mu.Unlock()
 		switch {
 		case !s.is(parked) || !s.residentSince.Equal(since):
-		case s.calls > 0:
+		case s.attendedLocked():
 			p.setAlarmLocked(0)
 		default:
 			p.limitNapLocked()

@@ -135,14 +135,22 @@ func (c *capture) busySessions() (sessions []uint32) {
 	return sessions
 }
 
+// Askers stands in Pending.WallDeadlines for the processes that have a request open to a service. They count for no session.
+const Askers = 1<<32 - 1
+
 // wallDeadlines is for Pending.WallDeadlines.
 func (c *capture) wallDeadlines() map[uint32]int64 {
 	byPID := map[int32]*state.Process{}
 	deadlines := map[uint32]int64{}
+	askers := c.state.Files.Askers()
 	note := func(pid int32, deadline int64) {
 		for p := byPID[pid]; p != nil && deadline != 0; p = byPID[p.Parent] {
-			if first, ok := deadlines[uint32(p.Session)]; !ok || deadline < first {
-				deadlines[uint32(p.Session)] = deadline
+			key := uint32(p.Session)
+			if askers[pid] {
+				key = Askers
+			}
+			if first, ok := deadlines[key]; !ok || deadline < first {
+				deadlines[key] = deadline
 			}
 		}
 	}

@@ -48,6 +48,8 @@ type exchange struct {
 	answer                         *message
 	sent                           uint64
 	continued, answering, answered bool
+	// overdue is set by MarkOverdue.
+	overdue bool
 	// resend ends the try that is under way, or the wait for the next, at the service of that name.
 	name    string
 	resend  context.CancelFunc
@@ -164,6 +166,12 @@ func (x *exchange) awaitClose() {
 	defer panics.Recover(x.table.sandbox.LoseTo)
 	for x.read(func([]byte) {}) == nil {
 		time.Sleep(floodPause)
+	}
+	x.table.mu.Lock()
+	harmed := x.overdue && !x.answering
+	x.table.mu.Unlock()
+	if harmed {
+		x.table.sandbox.Harm("a program gave up a request to a service, after a pause had passed a time on the wall clock that it was waiting for")
 	}
 }
 

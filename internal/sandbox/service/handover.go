@@ -140,6 +140,7 @@ func (t *Table) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, x := range slices.Clone(t.open) {
+		x.overdue = false
 		x.endLocked()
 	}
 }
@@ -178,7 +179,7 @@ func (t *Table) acceptLocked() error {
 	case len(t.open) >= maxConnections:
 		reset(file)
 	case len(t.open) >= fewConnections && t.host.connections.Load() >= maxHostConnections:
-		t.sandbox.Harm("its host had too many connections with services, and reset one")
+		go t.sandbox.Harm("its host had too many connections with services, and reset one")
 		reset(file)
 	default:
 		x := t.addLocked(t.lastStream + 1)

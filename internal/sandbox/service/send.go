@@ -58,6 +58,8 @@ func (u unreachable) Unwrap() error { return u.error }
 // ask sends the request until it has a whole answer.
 func (x *exchange) ask(bodyBytes int64) (*message, error) {
 	t := x.table
+	t.waiting.Add(1)
+	defer t.waiting.Add(-1)
 	var failingSince time.Time
 	for delay := firstRetry; x.life.Err() == nil; delay = min(2*delay, longestRetry) {
 		req, err := x.parse(nil)

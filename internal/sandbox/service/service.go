@@ -10,7 +10,7 @@
 //   - Nothing is sent before Connect, which a trial never reaches, nor while the host is fenced.
 //   - A service's headers are added on the way out, and are in nothing that Save returns.
 //
-// Lock order: Table.mu, then Host.mu or the spool's.
+// Lock order: Table.mu, then Host.mu or the spool's. None is held in a call to the Sandbox.
 package service
 
 import (
@@ -113,7 +113,8 @@ type Table struct {
 	sandbox Sandbox
 	id      string
 	// bytes counts against maxBytes.
-	bytes atomic.Int64
+	bytes   atomic.Int64
+	waiting atomic.Int32
 
 	mu         sync.Mutex
 	services   map[string]*api.Service
@@ -175,9 +176,21 @@ func (t *Table) Troubles() (all []string) {
 	return all
 }
 
-// Waiting reports whether a program waits for a service's answer.
-func (t *Table) Waiting() bool {
+// Waiting reports whether a request has been sent and not yet answered. It takes no lock.
+func (t *Table) Waiting() bool { return t.waiting.Load() > 0 }
+
+// Open reports whether a program has a connection with a service.
+func (t *Table) Open() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return slices.ContainsFunc(t.open, func(x *exchange) bool { return !x.answering && x.request.End() > 0 })
+	return slices.ContainsFunc(t.open, func(x *exchange) bool { return !x.answered })
+}
+
+// MarkOverdue says that a program which gives up one of the open requests may do so for a pause's sake.
+func (t *Table) MarkOverdue() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, x := range t.open {
+		x.overdue = true
+	}
 }
