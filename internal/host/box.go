@@ -27,6 +27,8 @@ type box struct {
 	users     int
 	usedSince time.Time
 	waits     ledger.Waits
+	// yield, if set, makes a periodic save let go of the lock. It is guarded by Host.mu too.
+	yield func()
 
 	// live is nil unless the sandbox is here. It is written under lock.
 	live atomic.Pointer[instance]
@@ -44,6 +46,8 @@ type instance struct {
 	unexplained atomic.Bool
 	// failedReads is how many reads of the store had failed on this host when a pause last failed to capture it.
 	failedReads atomic.Int64
+	// unsaved says why its last periodic save failed, if it did.
+	unsaved atomic.Pointer[string]
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")
@@ -85,6 +89,9 @@ func (h *Host) enterBox(id string) *box {
 	}
 	if b.users++; b.users == 1 {
 		b.usedSince = time.Now()
+	}
+	if b.yield != nil {
+		b.yield()
 	}
 	return b
 }
@@ -219,6 +226,9 @@ func (h *Host) installLocked(b *box, started Life) {
 	in.Sandbox, _ = started.(*sandbox.Sandbox) // a paper one has no inside
 	h.governor.Add(b.id, in.Sandbox)
 	b.live.Store(in)
+	if period := b.record.Spec.GetSaveEvery().AsDuration(); period > 0 && in.Sandbox != nil {
+		go h.saveEvery(b.id, in, sandbox.NewUnasked(in.Sandbox), period)
+	}
 	go h.watch(b.id, in)
 }
 

@@ -101,6 +101,8 @@ type Host struct {
 	term      term
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
+	// periodic counts the periodic saves under way.
+	periodic atomic.Int32
 	// renewals counts the tries at renewing, however they ended.
 	renewals atomic.Uint64
 	// storageShort says that the ledger has refused to reserve more of the store.

@@ -481,6 +481,9 @@ func (h *Host) GetUsage(_ context.Context, target *api.Target) (*api.Usage, erro
 	if in := h.running(target.Sandbox); in != nil {
 		usage := in.Usage()
 		usage.Held = cmp.Or(usage.Held, h.governor.WhyWaiting(in.Sandbox))
+		if why := in.unsaved.Load(); why != nil {
+			usage.Warnings = append(usage.Warnings, *why)
+		}
 		return usage, nil
 	}
 	return nil, errMoved

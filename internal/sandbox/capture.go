@@ -46,6 +46,8 @@ type Capture struct {
 	// Trial says whether it has been restored once, or else why not. After BeginSnapshot, call AwaitTrial first.
 	Trial Trial
 
+	// due is as in Agenda.
+	due       int64
 	trialRoom trialRoom
 	release   func()
 	// These are set by BeginSnapshot. onTrial is called once the trial has been given room.
@@ -232,7 +234,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 	scratch.Hold(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: cpuclass.WithLevel(at.image.Needs, s.level), LogicalBytes: uint64(manifest.DataBytes()),
-		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited), LeftOut: at.leftOut,
+		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited), LeftOut: at.leftOut, due: at.agenda.GetDueNs(),
 		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil
 }

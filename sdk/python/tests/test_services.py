@@ -139,7 +139,7 @@ def test_it_stays_parked_while_the_model_thinks(yard, model):
     box = yard.create(services={"model": OLD})
     twice = "from urllib.request import urlopen as ask; print(ask('http://model', ask('http://model').read()).read())"
     command = box.start(["python3", "-c", twice])
-    first = model.next()
+    first, waiting = model.next(), background(command.wait)
 
     def stays_parked():
         box.park()
@@ -148,10 +148,10 @@ def test_it_stays_parked_while_the_model_thinks(yard, model):
 
     until(stays_parked, "it to stay parked", every=0.5)
     first.rest.put(b"one")
-    second = model.next()  # with no call to wake it
+    second = model.next()  # the answer has woken it
     assert second.body == b"8000 one" and second.ids != first.ids
     second.rest.put(b"two")
-    assert command.wait().stdout == "b'8000 two'\n"
+    assert waiting.result().stdout == "b'8000 two'\n"
 
 
 def test_a_model_that_dies_is_waited_for(yard, moved):
@@ -167,6 +167,39 @@ def test_a_model_that_dies_is_waited_for(yard, moved):
     again.rest.put(b"answer")
     assert (again.ids, command.wait().stdout) == (first.ids, "8001 answer")
     assert (box.info().spec.services, grader.info().spec.services) == ({"model": {"url": NEW}}, {})
+
+
+# Python's locks wait on the monotonic clock, but C's and Bun's on the wall clock.
+WALL_CLOCK = """
+import ctypes, http.client, os, select, sys, time
+model = http.client.HTTPConnection("model"); model.request("GET", "/")
+while not select.select([model.sock], [], [], 0)[0]:
+    began = time.time()
+    ctypes.CDLL(None).clock_nanosleep(0, 1, (ctypes.c_long * 2)(int(began) + 2, 0), None)
+    if sys.argv[1] == "gives up" and os.path.exists("/paused"):
+        model.close(); time.sleep(999)
+print(model.getresponse().read().decode())
+"""
+
+
+@pytest.mark.parametrize("then", ["waits on", "gives up"])
+def test_the_wall_clocks_leap_is_a_slow_answer(yard, model, then):
+    box = yard.create(services={"model": OLD})
+    command = box.start(["python3", "-c", WALL_CLOCK, then])
+    model.next()
+    box.exec(f"until grep -q nanosleep /proc/{command.pid}/wchan; do sleep 0.01; done", timeout=60)
+    box.pause()
+    time.sleep(2)
+    box.write("/paused", "")
+    again = model.next()
+    if then == "waits on":
+        again.rest.put(b"answer")
+        assert command.wait().stdout == "8000 answer\n"
+    else:
+        until(again.is_cut, "the program to give up")
+        command.kill()
+        with pytest.raises(Interrupted, match="gave up a request"):
+            command.wait()
 
 
 ECHOES = """
