@@ -341,7 +341,9 @@ type Failure struct {
 	// With UNAVAILABLE: the sandbox is paused with `hold`, or the image is being pulled. Retry for as long as it takes.
 	OnHold bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	// With UNAVAILABLE: a program of the sandbox is in the way, so the wait is no fault of the cluster.
-	Own           bool `protobuf:"varint,50,opt,name=own,proto3" json:"own,omitempty"`
+	Own bool `protobuf:"varint,50,opt,name=own,proto3" json:"own,omitempty"`
+	// With UNAVAILABLE: the gateway cannot reach etcd. Running sandboxes outlast that, so it is worth a long wait.
+	EtcdAway      bool `protobuf:"varint,140,opt,name=etcd_away,json=etcdAway,proto3" json:"etcd_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *Failure) GetOnHold() bool {
 func (x *Failure) GetOwn() bool {
 	if x != nil {
 		return x.Own
+	}
+	return false
+}
+
+func (x *Failure) GetEtcdAway() bool {
+	if x != nil {
+		return x.EtcdAway
 	}
 	return false
 }
@@ -6472,7 +6481,7 @@ var File_api_yard_proto protoreflect.FileDescriptor
 const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/yard.proto\x12\vforkyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\"\x8c\x05\n" +
+	"\x05Empty\"\xaa\x05\n" +
 	"\aFailure\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.forkyard.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
@@ -6483,7 +6492,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04exit\x18\x14 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x122\n" +
 	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\x12\x17\n" +
 	"\aon_hold\x18\x16 \x01(\bR\x06onHold\x12\x10\n" +
-	"\x03own\x182 \x01(\bR\x03own\"\x9a\x02\n" +
+	"\x03own\x182 \x01(\bR\x03own\x12\x1c\n" +
+	"\tetcd_away\x18\x8c\x01 \x01(\bR\betcdAway\"\x9a\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\x0f\n" +

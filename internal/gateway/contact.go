@@ -151,7 +151,8 @@ func (c *contact) advise(next http.Handler) http.Handler {
 
 func (s *spell) check() error {
 	if s.Err() != nil {
-		return api.Errorf(api.Unavailable, "%v", context.Cause(s))
+		why := context.Cause(s)
+		return (&api.Failure{Kind: api.Unavailable, Message: why.Error(), EtcdAway: errors.Is(why, errNoEtcd)}).Err()
 	}
 	return nil
 }

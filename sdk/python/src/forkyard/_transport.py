@@ -35,6 +35,8 @@ _END_OF_STREAM = 2
 _SHUN_SECONDS = 10
 #: How long `close` waits for calls that were given up to be undone.
 _CLOSE_PATIENCE = 3
+#: By default a call is repeated for so many seconds, after up to so many without etcd.
+_PATIENCE, _ETCD_PATIENCE = 90.0, 600.0
 _USER_TIMEOUT_MS = 15_000
 #: Only the sandbox knows whether these have happened, and a refusal to resume it does not ask.
 _CHANGES = {
@@ -111,7 +113,7 @@ class Settings:
     urls: str
     ca: str | None
     plain_http: bool
-    patience: float
+    patience: float | None
     max_connections: int
 
 
@@ -138,21 +140,26 @@ class Attempts:
 
     _jitter = random.SystemRandom()
 
-    def __init__(self, patience: float, delays: Delays | None) -> None:
-        self._patience = patience
+    def __init__(self, patience: float | None, delays: Delays | None) -> None:
+        self._patience, self._etcd_patience = (_PATIENCE, _ETCD_PATIENCE) if patience is None else (patience, 0.0)
         self._delays = delays
         self.progressed()
 
     def progressed(self) -> None:
-        self._since: float | None = None
+        self._first: float | None = None
+        self._since = 0.0
         self._backoff = 0.02
 
     async def failed(self, error: Unavailable) -> None:
         """Waits until it is time for the next try, or raises error."""
         now = time.monotonic()
-        # A hold is no outage: the caller has asked for it.
-        self._since = None if error._on_hold else self._since or now
-        if self._since is not None and now - self._since >= self._patience:
+        if self._first is None:
+            self._first = self._since = now
+        if error._on_hold:  # no outage: the caller has asked for it
+            self._first = None
+        elif error._etcd_away and now - self._first < self._etcd_patience:
+            self._since = now
+        elif now - self._since >= self._patience:
             raise error
         pause = max(error.retry_after, self._backoff * self._jitter.uniform(0.5, 1))
         if self._delays and error._own:

@@ -159,6 +159,7 @@ def failure(message: Message) -> errors.ForkyardError:
     error.salvaged = "salvage" in message
     error._exit = message.get("exit")
     error._on_hold = message.get("onHold", False)
+    error._etcd_away = message.get("etcdAway", False)
     error._own = message.get("own", False)
     return error
 

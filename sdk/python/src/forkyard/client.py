@@ -33,6 +33,8 @@ class AsyncClient(Uncopied):
     that key, for `patience` seconds, so nothing ever happens twice. Each call in flight takes a connection; the
     process's soft limit on open files is raised to fit `max_connections`, and further calls wait their turn.
 
+    By default `patience` is 90, and up to ten minutes without etcd do not count.
+
     The key is not sent to an `http://` URL beyond this machine, unless `plain_http` or FORKYARD_PLAIN_HTTP=1 says so.
 
     Leaving `async with` closes the connections, and leaves sandboxes as they are.
@@ -49,7 +51,7 @@ class AsyncClient(Uncopied):
         ca: str | None = None,
         # Off, as anybody on the way could read the key. Turn it on where the network itself is encrypted.
         plain_http: bool = False,
-        patience: float = 90,
+        patience: float | None = None,
         max_connections: int = 8192,
     ) -> None:
         url = url or os.environ.get("FORKYARD_URL", "")

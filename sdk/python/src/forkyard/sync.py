@@ -221,7 +221,7 @@ class Client(_Twin[AsyncClient]):
         *,
         ca: str | None = None,
         plain_http: bool = False,
-        patience: float = 90,
+        patience: float | None = None,
         max_connections: int = 8192,
     ) -> None:
         self._inner = AsyncClient(
