@@ -67,7 +67,7 @@ func (r *messageReader) Read(p []byte) (int, error) {
 				return 0, err
 			}
 		}
-		if r.piece = r.message.Buffer.Read(r.offset); r.piece == nil {
+		if r.piece = r.message.Read(r.offset); r.piece == nil {
 			return 0, errLost
 		}
 	}

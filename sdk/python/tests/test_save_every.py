@@ -32,13 +32,14 @@ def test_only_a_sandbox_that_has_changed_is_saved_and_only_between_calls(cluster
     busy.exec("while sleep 0.3; do date >/now; done &>/dev/null &")
     calling = background(box.exec, "sleep 999")
     until(box.commands, "the call")
+    called = datetime.now(timezone.utc)
     for _ in range(3):
         await_save(busy)
-    assert (box.info().saved.snapshot, bool(off.info().saved.snapshot)) == ("base", True)
-    box.command(box.commands()[0].id).kill()
+    assert box.info().saved.at < called and off.info().saved.snapshot
+    called = datetime.now(timezone.utc)
+    box.command(box.commands()[0].command).kill()
     calling.result()
-    box.write("/changed", "")
-    until(lambda: box.info().saved.snapshot == "", "a save", every=0.1)
+    until(lambda: box.info().saved.at > called, "a save", every=0.1)
 
     def is_left_alone():
         before = box.info().saved

@@ -169,13 +169,14 @@ def test_a_model_that_dies_is_waited_for(yard, moved):
     assert (box.info().spec.services, grader.info().spec.services) == ({"model": {"url": NEW}}, {})
 
 
-# Python's locks wait on the monotonic clock, but C's and Bun's on the wall clock.
+# Like Claude Code, it always waits for some time on the wall clock that is less than a second away.
 WALL_CLOCK = """
 import ctypes, http.client, os, select, sys, time
+libc = ctypes.CDLL(None)
+for ahead in range(300):
+    libc.timerfd_settime(libc.timerfd_create(0, 0), 1, (ctypes.c_long * 4)(0, 0, int(time.time()) + ahead, 0), None)
 model = http.client.HTTPConnection("model"); model.request("GET", "/")
-while not select.select([model.sock], [], [], 0)[0]:
-    began = time.time()
-    ctypes.CDLL(None).clock_nanosleep(0, 1, (ctypes.c_long * 2)(int(began) + 2, 0), None)
+while not select.select([model.sock], [], [], 0.05)[0]:
     if sys.argv[1] == "gives up" and os.path.exists("/paused"):
         model.close(); time.sleep(999)
 print(model.getresponse().read().decode())
@@ -187,11 +188,11 @@ def test_the_wall_clocks_leap_is_a_slow_answer(yard, model, then):
     box = yard.create(services={"model": OLD})
     command = box.start(["python3", "-c", WALL_CLOCK, then])
     model.next()
-    box.exec(f"until grep -q nanosleep /proc/{command.pid}/wchan; do sleep 0.01; done", timeout=60)
     box.pause()
     time.sleep(2)
-    box.write("/paused", "")
+    box.resume()
     again = model.next()
+    box.write("/paused", "")
     if then == "waits on":
         again.rest.put(b"answer")
         assert command.wait().stdout == "8000 answer\n"
