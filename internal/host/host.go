@@ -38,6 +38,7 @@ import (
 	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
@@ -329,7 +330,7 @@ func (h *Host) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", h.config.Keys.Admit(calls, wire.Gateway, wire.Janitor))
 	mux.Handle(cache.PeerPath, h.config.Keys.Admit(h.chunks.Handler(), wire.Host))
-	return mux
+	return wire.ForGateways(h.config.Keys, mux, func() bool { return h.ledger.Level() >= level.Two })
 }
 
 func failureOf(err error) *api.Failure {

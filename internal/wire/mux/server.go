@@ -1,0 +1,227 @@
+package mux
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// Server is Handler, and also serves its calls at Path.
+type Server struct {
+	Handler http.Handler
+	// Offered says whether a request may learn of Path, or open it.
+	Offered func(*http.Request) bool
+	// Admit guards Path. Each call is then given the credentials that passed it, for Handler to check again.
+	Admit func(http.Handler) http.Handler
+	// Silence, unless it is zero, ends a connection on which nothing comes for that long.
+	Silence time.Duration
+}
+
+type lifeKey struct{}
+
+// Until returns a base context for an http.Server, which forgets the connections that become WebSockets. Ours then end with life.
+func Until(life context.Context) context.Context {
+	return context.WithValue(context.Background(), lifeKey{}, life)
+}
+
+var credentials = []string{http.CanonicalHeaderKey(api.KeyHeader), "Authorization"}
+
+func (s Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == Path && s.Offered(r) {
+		s.Admit(http.HandlerFunc(s.upgrade)).ServeHTTP(w, r)
+		return
+	}
+	if strings.HasPrefix(r.URL.Path, callPrefix) && s.Offered(r) {
+		w.Header().Set(offerHeader, version)
+	}
+	s.Handler.ServeHTTP(w, r)
+}
+
+func (s Server) upgrade(w http.ResponseWriter, r *http.Request) {
+	socket, err := (&websocket.Upgrader{ReadBufferSize: readBuffer, WriteBufferSize: writeBuffer}).Upgrade(w, r, nil)
+	if err != nil {
+		return // it has answered
+	}
+	c := &serverConn{link: newLink(socket), handler: s.Handler, opener: r, values: context.WithoutCancel(r.Context()), answers: map[uint64]*answer{}}
+	if life, ok := r.Context().Value(lifeKey{}).(context.Context); ok {
+		defer context.AfterFunc(life, func() { c.close(http.ErrServerClosed) })()
+	}
+	if s.Silence > 0 {
+		go c.watch(s.Silence, func() {})
+	}
+	// The calls are cancelled only then, so that nothing that they say of it is sent.
+	c.close(c.read(c.receive))
+	c.callsMu.Lock()
+	defer c.callsMu.Unlock()
+	for _, a := range c.answers {
+		a.cancel()
+	}
+}
+
+type serverConn struct {
+	*link
+	handler http.Handler
+	opener  *http.Request
+	values  context.Context
+
+	callsMu sync.Mutex
+	answers map[uint64]*answer
+}
+
+func (c *serverConn) receive(k kind, call uint64, payload []byte) error {
+	if k == ping {
+		c.send(pong, 0, nil)
+		return c.awaitRoom(c.life)
+	}
+	c.callsMu.Lock()
+	defer c.callsMu.Unlock()
+	switch a := c.answers[call]; {
+	case k == open && a == nil && len(c.answers) < 2*maxCalls:
+		return c.openLocked(call, payload)
+	case k == credit && len(payload) == 4:
+		if a != nil {
+			a.grant(binary.BigEndian.Uint32(payload))
+		}
+	case k == cancel:
+		if a != nil {
+			a.cancel()
+		}
+	default:
+		return errProtocol
+	}
+	return nil
+}
+
+func (c *serverConn) openLocked(call uint64, payload []byte) error {
+	path, header, body, err := cutHead(payload)
+	if err != nil || !strings.HasPrefix(path, callPrefix) || len(body) > maxBody {
+		return errProtocol
+	}
+	for _, name := range credentials {
+		if values, ok := c.opener.Header[name]; ok {
+			header[name] = values
+		}
+	}
+	a := &answer{conn: c, call: call, header: http.Header{}, began: time.Now(), granted: make(chan struct{}, 1)}
+	a.ctx, a.cancel = context.WithCancel(c.values)
+	a.window.Store(window)
+	c.answers[call] = a
+	request := http.Request{
+		Method: http.MethodPost, URL: &url.URL{Path: path}, RequestURI: path, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header: header, Body: io.NopCloser(bytes.NewReader(bytes.Clone(body))), ContentLength: int64(len(body)),
+		Host: c.opener.Host, RemoteAddr: c.opener.RemoteAddr, TLS: c.opener.TLS,
+	}
+	go a.serve(request.WithContext(a.ctx))
+	return nil
+}
+
+// An answer is the http.ResponseWriter of one call.
+type answer struct {
+	conn    *serverConn
+	call    uint64
+	ctx     context.Context
+	cancel  context.CancelFunc
+	began   time.Time
+	window  atomic.Int64
+	granted chan struct{}
+
+	header  http.Header
+	hasHead bool
+	// unsent is what has been written since the last frame. It is nil if nothing has.
+	unsent *[]byte
+}
+
+func (a *answer) serve(r *http.Request) {
+	last := reset
+	defer func() {
+		if value := recover(); value != nil && value != http.ErrAbortHandler {
+			slog.Error("a call has panicked", "path", r.URL.Path, "panic", value, "stack", string(debug.Stack()))
+		}
+		// Until there is room it counts as open, which bounds what a client that never reads makes us hold.
+		if a.conn.awaitRoom(a.ctx) == nil {
+			a.conn.send(last, a.call, nil)
+		}
+		a.cancel()
+		a.conn.callsMu.Lock()
+		defer a.conn.callsMu.Unlock()
+		delete(a.conn.answers, a.call)
+	}()
+	a.conn.handler.ServeHTTP(a, r)
+	if a.sendUnsent() == nil {
+		last = end
+	}
+}
+
+func (a *answer) grant(bytes uint32) {
+	a.window.Add(int64(bytes))
+	select {
+	case a.granted <- struct{}{}:
+	default:
+	}
+}
+
+func (a *answer) Header() http.Header { return a.header }
+
+func (a *answer) WriteHeader(status int) {
+	if !a.hasHead && a.conn.awaitRoom(a.ctx) == nil {
+		a.hasHead = true
+		a.conn.sendSoon(head, a.call, appendHead(make([]byte, 0, 256), strconv.Itoa(status), a.header))
+	}
+}
+
+func (a *answer) Write(p []byte) (written int, err error) {
+	for a.WriteHeader(http.StatusOK); written < len(p) && err == nil; {
+		if a.unsent == nil {
+			a.unsent = buffers.Get().(*[]byte)
+		}
+		n := min(len(p)-written, maxBody-len(*a.unsent))
+		*a.unsent = append(*a.unsent, p[written:written+n]...)
+		if written += n; len(*a.unsent) == maxBody {
+			err = a.sendUnsent()
+		}
+	}
+	return written, err
+}
+
+// Flush lingers at first, so that a short command's start, output and end leave in one write.
+func (a *answer) Flush() {
+	if a.sendUnsent() == nil && time.Since(a.began) >= linger {
+		a.conn.flush()
+	}
+}
+
+// sendUnsent fails only for good: the call is cancelled, or the connection has ended.
+func (a *answer) sendUnsent() error {
+	if a.WriteHeader(http.StatusOK); a.unsent == nil {
+		return a.ctx.Err()
+	}
+	size := int64(len(*a.unsent))
+	for a.window.Load() < size && a.ctx.Err() == nil {
+		select {
+		case <-a.granted:
+		case <-a.ctx.Done():
+		}
+	}
+	if err := a.conn.awaitRoom(a.ctx); err != nil {
+		return err
+	}
+	a.window.Add(-size)
+	a.conn.sendSoon(data, a.call, *a.unsent)
+	recycle(a.unsent)
+	a.unsent = nil
+	return nil
+}
