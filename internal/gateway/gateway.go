@@ -122,7 +122,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 // Handler serves everything on the gateway's port.
 func (g *Gateway) Handler() http.Handler {
-	return g.contact.advise(g.handler(connect.WithInterceptors(&g.contact)))
+	return g.multiplexed(g.contact.advise(g.handler(connect.WithInterceptors(&g.contact))))
 }
 
 func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {

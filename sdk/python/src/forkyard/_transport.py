@@ -1,4 +1,4 @@
-"""Connect calls in JSON over HTTP/1.1, repeated until their outcome is known."""
+"""Connect calls in JSON, repeated until their outcome is known."""
 
 from __future__ import annotations
 
@@ -16,7 +16,6 @@ import struct
 import sys
 import time
 import urllib.parse
-import uuid
 import warnings
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
@@ -26,12 +25,13 @@ from typing import Any
 import aiohttp
 
 from . import _wire
-from ._gateway import BROKEN, Gateway
+from ._gateway import BROKEN, Gateway, Response
 from ._wire import Message
 from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
 _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
+_decode = json.JSONDecoder().decode
 _SHUN_SECONDS = 10
 #: How long `close` waits for calls that were given up to be undone.
 _CLOSE_PATIENCE = 3
@@ -67,7 +67,7 @@ _WARNING = "Forkyard-Warning"
 
 def new_key() -> str:
     # Not from `random`: trainers seed that alike in every process.
-    return uuid.uuid4().hex
+    return os.urandom(16).hex()
 
 
 def _frame(message: Message) -> bytes:
@@ -212,7 +212,7 @@ class Transport:
         for job in self.jobs:
             job.cancel()
         while self._gateways:
-            self._gateways.popitem()[1].close()
+            await self._gateways.popitem()[1].close()
         for websocket in self._websockets:  # closing waits for what they have yet to send
             _wait_for_reader(websocket.get_extra_info("socket"), _USER_TIMEOUT_MS)
         while self._sessions:
@@ -267,13 +267,19 @@ class Transport:
         """Makes one try at a streaming call. Only the caller knows how to carry on from the middle of it."""
         body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
         async with self._post(method, "application/connect+json", body, slow, _sandbox_of(request)) as response:
-            while True:
-                flags, size = _ENVELOPE.unpack(await response.content.readexactly(_ENVELOPE.size))
-                message = json.loads(await response.content.readexactly(size))
-                if flags & _END_OF_STREAM:
-                    break
-                yield message
-            await response.content.read()  # so that the connection can be used again
+            data, flags = bytearray(), 0
+            while piece := await response.content.readany():
+                data += piece
+                while len(data) >= _ENVELOPE.size and not flags & _END_OF_STREAM:
+                    kind, size = _ENVELOPE.unpack_from(data)
+                    if len(data) < (end := _ENVELOPE.size + size):
+                        break
+                    flags, message = kind, _decode(data[_ENVELOPE.size : end].decode())
+                    del data[:end]
+                    if not flags & _END_OF_STREAM:
+                        yield message
+            if not flags & _END_OF_STREAM:
+                raise aiohttp.ClientPayloadError("the answer is cut short")
         _warn_of(message.get("metadata", {}).get(_WARNING, ()))
         if "error" in message:
             raise _wire.error(message["error"])
@@ -299,15 +305,13 @@ class Transport:
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
 
     @contextlib.asynccontextmanager
-    async def _post(
-        self, method: str, kind: str, body: Any, slow: float, sandbox: str
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def _post(self, method: str, kind: str, body: Any, slow: float, sandbox: str) -> AsyncIterator[Response]:
         url = self._pick()
         probe = f"{url}/reach/{sandbox}" if sandbox else f"{url}/healthz"
         timing = asyncio.create_task(self._time_answers(probe, self.delays)) if self.delays else None
         try:
             gateway, pool = self._gateway(url), "slow" if slow >= VERY_SLOW else _POOLS.get(method, "")
-            response = await gateway.post(pool, method, kind, body, self.silence + slow)
+            response = await gateway.post(pool, f"/forkyard.v1.{method}", kind, body, self.silence + slow)
             try:
                 # A gateway that has lost etcd says for how long to ask the others.
                 if (seconds := response.headers.get("Retry-After", "")).isdecimal():
@@ -378,8 +382,8 @@ def _sandbox_of(request: Message | AsyncIterator[Message]) -> str:
     return request.get("target", request).get("sandbox", "") if isinstance(request, dict) else ""
 
 
-async def _refusal(response: aiohttp.ClientResponse) -> Exception:
-    text = await response.text(errors="replace")
+async def _refusal(response: Response) -> Exception:
+    text = (await response.read()).decode(errors="replace")
     with contextlib.suppress(ValueError):
         message = json.loads(text)
         if isinstance(message, dict) and isinstance(message.get("code"), str):

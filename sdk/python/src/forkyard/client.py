@@ -30,8 +30,9 @@ class AsyncClient(Uncopied):
     """A cluster, named by FORKYARD_URL (gateways, separated by commas), FORKYARD_API_KEY and FORKYARD_CA.
 
     Every call that changes something carries a key. While the cluster is unavailable the call is repeated with
-    that key, for `patience` seconds, so nothing ever happens twice. Each call in flight takes a connection; the
-    process's soft limit on open files is raised to fit `max_connections`, and further calls wait their turn.
+    that key, for `patience` seconds, so nothing ever happens twice. Calls share one connection with each gateway.
+    Those that cannot, such as large writes, take one each; the process's soft limit on open files is raised to fit
+    `max_connections`, and further ones wait their turn.
 
     By default `patience` is 90, and up to ten minutes without etcd do not count.
 

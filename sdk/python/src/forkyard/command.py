@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-import base64
+import binascii
 import codecs
 import signal
 import time
@@ -76,7 +76,9 @@ class AsyncCommand:
         self, method: str, request: Message, on_stdout: OnText | None, on_stderr: OnText | None
     ) -> Result:
         callbacks = {"stdout": on_stdout, "stderr": on_stderr}
-        decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS}
+        decoders = {
+            stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS if callbacks[stream]
+        }
         delays = self._sandbox._transport.delays
         try:
             async with aclosing(self._follow(method, request)) as pieces:
@@ -136,7 +138,7 @@ class AsyncCommand:
                                 self._skipped[stream] += max(0, offsets[stream] - self._received(stream))
                         self._exit = event.get("exit", self._exit)
                         for stream in _STREAMS:
-                            if data := base64.b64decode(event.get(stream, "")):
+                            if stream in event and (data := binascii.a2b_base64(event[stream])):
                                 self._output[stream] += data[self._received(stream) - offsets[stream] :]
                                 offsets[stream] += len(data)
                                 yield Output(stream, data)
