@@ -31,7 +31,7 @@ from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticat
 
 _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
-_decode = json.JSONDecoder().decode
+_decode = json.JSONDecoder().raw_decode
 _SHUN_SECONDS = 10
 #: How long `close` waits for calls that were given up to be undone.
 _CLOSE_PATIENCE = 3
@@ -230,7 +230,8 @@ class Transport:
         try:
             while True:
                 try:
-                    async with self._post(method, "application/json", body, slow, _sandbox_of(request)) as response:
+                    with _Try(self, request) as attempt:
+                        response = await attempt.post(method, "application/json", body, slow)
                         answer: Message = json.loads(await response.read())
                         return answer
                 except Unavailable as error:
@@ -266,7 +267,8 @@ class Transport:
     ) -> AsyncGenerator[Message, None]:
         """Makes one try at a streaming call. Only the caller knows how to carry on from the middle of it."""
         body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
-        async with self._post(method, "application/connect+json", body, slow, _sandbox_of(request)) as response:
+        with _Try(self, request) as attempt:
+            response = await attempt.post(method, "application/connect+json", body, slow)
             data, flags = bytearray(), 0
             while piece := await response.content.readany():
                 data += piece
@@ -274,13 +276,14 @@ class Transport:
                     kind, size = _ENVELOPE.unpack_from(data)
                     if len(data) < (end := _ENVELOPE.size + size):
                         break
-                    flags, message = kind, _decode(data[_ENVELOPE.size : end].decode())
+                    flags, message = kind, _decode(data[_ENVELOPE.size : end].decode())[0]
                     del data[:end]
                     if not flags & _END_OF_STREAM:
                         yield message
             if not flags & _END_OF_STREAM:
                 raise aiohttp.ClientPayloadError("the answer is cut short")
-        _warn_of(message.get("metadata", {}).get(_WARNING, ()))
+        if "metadata" in message:
+            _warn_of(message["metadata"].get(_WARNING, ()))
         if "error" in message:
             raise _wire.error(message["error"])
 
@@ -304,33 +307,6 @@ class Transport:
             self._shun(url)
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
 
-    @contextlib.asynccontextmanager
-    async def _post(self, method: str, kind: str, body: Any, slow: float, sandbox: str) -> AsyncIterator[Response]:
-        url = self._pick()
-        probe = f"{url}/reach/{sandbox}" if sandbox else f"{url}/healthz"
-        timing = asyncio.create_task(self._time_answers(probe, self.delays)) if self.delays else None
-        try:
-            gateway, pool = self._gateway(url), "slow" if slow >= VERY_SLOW else _POOLS.get(method, "")
-            response = await gateway.post(pool, f"/forkyard.v1.{method}", kind, body, self.silence + slow)
-            try:
-                # A gateway that has lost etcd says for how long to ask the others.
-                if (seconds := response.headers.get("Retry-After", "")).isdecimal():
-                    self._shun(url, int(seconds))
-                _warn_of(response.headers.getall(f"Trailer-{_WARNING}", ()))
-                if response.status != 200:
-                    raise await _refusal(response)
-                yield response
-            finally:
-                gateway.release(response)
-        except aiohttp.ClientConnectorCertificateError as error:
-            raise Unauthenticated(f"{error}; FORKYARD_CA names the file of a private authority") from error
-        except BROKEN as error:
-            self._shun(url)
-            raise Unavailable(f"{url}: {error or type(error).__name__}") from error
-        finally:
-            if timing:
-                timing.cancel()
-
     async def _time_answers(self, probe: str, delays: Delays) -> None:
         while True:
             await asyncio.sleep(delays.PROMPT)
@@ -346,6 +322,8 @@ class Transport:
         self._shunned_until[url] = time.monotonic() + min(seconds, _SHUN_SECONDS)
 
     def _pick(self) -> str:
+        if len(self._urls) == 1:
+            return self._urls[0]
         now = time.monotonic()
         urls = [url for url in self._urls if self._shunned_until[url] < now] or self._urls
         self._turn += 1
@@ -376,6 +354,48 @@ class Transport:
     def _new_session(self, limit: int) -> aiohttp.ClientSession:
         connector = aiohttp.TCPConnector(limit=limit, ssl=self._ssl, keepalive_timeout=60, socket_factory=_socket)
         return aiohttp.ClientSession(connector=connector, headers=self._headers)
+
+
+class _Try:
+    """One try of a call, at one gateway. Whatever breaks within `with` becomes Unavailable."""
+
+    __slots__ = ("_transport", "_url", "_gateway", "_response", "_timing")
+
+    def __init__(self, transport: Transport, request: Message | AsyncIterator[Message]) -> None:
+        self._transport, self._url = transport, transport._pick()
+        self._response: Response | None = None
+        self._timing = None
+        if transport.delays:
+            path = f"/reach/{sandbox}" if (sandbox := _sandbox_of(request)) else "/healthz"
+            self._timing = asyncio.create_task(transport._time_answers(self._url + path, transport.delays))
+
+    def __enter__(self) -> _Try:
+        return self
+
+    async def post(self, method: str, kind: str, body: Any, slow: float) -> Response:
+        transport, pool = self._transport, "slow" if slow >= VERY_SLOW else _POOLS.get(method, "")
+        self._gateway = transport._gateway(self._url)
+        response = await self._gateway.post(pool, f"/forkyard.v1.{method}", kind, body, transport.silence + slow)
+        self._response = response
+        # A gateway that has lost etcd says for how long to ask the others.
+        if (seconds := response.headers.get("Retry-After", "")).isdecimal():
+            transport._shun(self._url, int(seconds))
+        if trailers := response.headers.getall(f"Trailer-{_WARNING}", ()):
+            _warn_of(trailers)
+        if response.status != 200:
+            raise await _refusal(response)
+        return response
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        if self._timing:
+            self._timing.cancel()
+        if self._response:
+            self._gateway.release(self._response)
+        if isinstance(error, aiohttp.ClientConnectorCertificateError):
+            raise Unauthenticated(f"{error}; FORKYARD_CA names the file of a private authority") from error
+        if isinstance(error, BROKEN):
+            self._transport._shun(self._url)
+            raise Unavailable(f"{self._url}: {error or type(error).__name__}") from error
 
 
 def _sandbox_of(request: Message | AsyncIterator[Message]) -> str:

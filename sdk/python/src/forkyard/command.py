@@ -25,6 +25,14 @@ OnText = Callable[[str], object]
 _STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
 
 
+async def _call_back(output: AsyncGenerator[Output, None], callbacks: dict[str, OnText | None]) -> None:
+    decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS}
+    async with aclosing(output):
+        async for piece in output:
+            if (callback := callbacks[piece.stream]) and (text := decoders[piece.stream].decode(piece.data)):
+                callback(text)
+
+
 class AsyncCommand:
     """A command in a sandbox. It outlives this handle, and carries on through pauses and in forks.
 
@@ -36,9 +44,9 @@ class AsyncCommand:
         #: Its process id inside the sandbox, once known.
         self.pid: int | None = None
         self._sandbox = sandbox
-        self._output = {stream: bytearray() for stream in _STREAMS}
+        self._output = {"stdout": bytearray(), "stderr": bytearray()}
         # How much of each was gone before anybody asked for it.
-        self._skipped = dict.fromkeys(_STREAMS, 0)
+        self._skipped = {"stdout": 0, "stderr": 0}
         self._exit: Message | None = None
         # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
         self._generation = 0
@@ -75,16 +83,12 @@ class AsyncCommand:
     async def _finish(
         self, method: str, request: Message, on_stdout: OnText | None, on_stderr: OnText | None
     ) -> Result:
-        callbacks = {"stdout": on_stdout, "stderr": on_stderr}
-        decoders = {
-            stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS if callbacks[stream]
-        }
         delays = self._sandbox._transport.delays
         try:
-            async with aclosing(self._follow(method, request)) as pieces:
-                async for piece in pieces:
-                    if (callback := callbacks[piece.stream]) and (text := decoders[piece.stream].decode(piece.data)):
-                        callback(text)
+            if on_stdout or on_stderr:
+                await _call_back(self._follow(method, request), {"stdout": on_stdout, "stderr": on_stderr})
+            else:
+                await anext(self._follow(method, request, yields=False), None)
         except ForkyardError as error:
             error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in _STREAMS)
             raise
@@ -106,17 +110,17 @@ class AsyncCommand:
     def _received(self, stream: Literal["stdout", "stderr"]) -> int:
         return self._skipped[stream] + len(self._output[stream])
 
-    async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
+    async def _follow(self, method: str, request: Message, yields: bool = True) -> AsyncGenerator[Output, None]:
         """Yields new output until the command ends or, if the request is for the background, until it starts."""
-        transport, target = self._sandbox._transport, self._sandbox._target()
+        transport, target = self._sandbox._transport, self._sandbox._target(self.id if method == "Exec" else "")
         target["generation"] = self._generation or target["generation"]
-        if method == "Exec":
-            target["key"] = self.id
         attempts, repeated = transport.attempts(), False
         while self._exit is None:
             # The offsets are this stream's own, since several may follow one command at once.
-            offsets = {stream: self._received(stream) for stream in _STREAMS}
-            message = {**request, "target": target, **{f"{stream}Offset": at for stream, at in offsets.items()}}
+            offsets = {"stdout": self._received("stdout"), "stderr": self._received("stderr")}
+            message = dict(request, target=target)
+            if any(offsets.values()):
+                message |= {f"{stream}Offset": at for stream, at in offsets.items()}
             if any(self._skipped.values()):
                 message["cut"] = True
             try:
@@ -134,14 +138,16 @@ class AsyncCommand:
                             self.pid = event["started"].get("pid", 0)
                             request = {**request, "begun": True}
                             for stream in _STREAMS:
-                                offsets[stream] = max(offsets[stream], int(event["started"].get(f"{stream}Offset", 0)))
-                                self._skipped[stream] += max(0, offsets[stream] - self._received(stream))
+                                if (begins := int(event["started"].get(f"{stream}Offset", 0))) > offsets[stream]:
+                                    offsets[stream] = begins
+                                    self._skipped[stream] += max(0, begins - self._received(stream))
                         self._exit = event.get("exit", self._exit)
                         for stream in _STREAMS:
                             if stream in event and (data := binascii.a2b_base64(event[stream])):
                                 self._output[stream] += data[self._received(stream) - offsets[stream] :]
                                 offsets[stream] += len(data)
-                                yield Output(stream, data)
+                                if yields:
+                                    yield Output(stream, data)
                 raise Unavailable("the stream ended before the command did")
             except Unavailable as error:
                 if self._exit is not None or (request.get("background") and self.pid is not None):

@@ -105,7 +105,7 @@ class AsyncSandbox(Uncopied):
         Cancelling the call leaves it running. With `snapshot`, one is taken when it ends.
         `logged=False` keeps it out of `log`, which descendants inherit.
         """
-        request = _command(command, timeout, stdin, env, cwd, user, maxOutput=max_output, snapshot=snapshot)
+        request = _command(command, timeout, stdin, env, cwd, user, maxOutput=max_output, snapshot=snapshot or None)
         if not logged:
             request["unlogged"] = True
         return await AsyncCommand(self, new_key())._finish("Exec", request, on_stdout, on_stderr)
@@ -293,8 +293,8 @@ class AsyncSandbox(Uncopied):
         """Removes the sandbox, and succeeds if it is gone. Its snapshots stay."""
         await self._client.destroy(ids=[self.id])
 
-    def _target(self) -> Message:
-        return {"sandbox": self.id, "generation": self.generation, "key": new_key(), "host": self.host}
+    def _target(self, key: str = "") -> Message:
+        return {"sandbox": self.id, "generation": self.generation, "key": key or new_key(), "host": self.host}
 
     async def _call(self, method: str, slow: float = 0, /, **fields: Any) -> Message:
         target = self._target()
@@ -489,7 +489,7 @@ def _command(
     return present(
         **what,
         timeout=duration(timeout),
-        stdin=_wire.encode(stdin),
+        stdin=_wire.encode(stdin) if stdin else None,
         env=env and dict(env),
         workdir=cwd,
         user=user,
