@@ -160,10 +160,19 @@ func (a *answer) serve(r *http.Request) {
 		defer a.conn.callsMu.Unlock()
 		delete(a.conn.answers, a.call)
 	}()
+	growStack(0)
 	a.conn.handler.ServeHTTP(a, r)
 	if a.sendUnsent() == nil {
 		last = end
 	}
+}
+
+// growStack gives a new goroutine the stack that a call needs, while there is next to nothing to copy.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [12 << 10]byte
+	return frame[i]
 }
 
 func (a *answer) grant(bytes uint32) {
