@@ -26,3 +26,7 @@ One call at a time, with nothing at the far end, took 1.30, 1.48 and 1.34 ms at 
 
 **A wrong guess:** that Connect without HTTP would cost the gateway about 100 µs. The prototype's 50 to 80 had no TLS, contexts, metrics or goroutine for each call.
 Of the 238, 22% is allocation, 11% the growth of new goroutines' stacks, 7% the collector and 12% system calls. JSON is 21%, with its share of those.
+
+## After that
+Fewer generators in the SDK took a call from 149 to 88 µs with 4,000 in flight, and from 85 to 55 with Python's collector off. Those are single runs on a busy machine,
+with no socket. Neither that nor growing a call's stack in one step has been timed on the rig.
