@@ -19,6 +19,7 @@ type clientConn struct {
 	callsMu sync.Mutex
 	calls   map[uint64]*call // nil once the connection has ended
 	last    uint64
+	held    int64
 }
 
 var errReset = errors.New("the server has given the call up")
@@ -36,14 +37,15 @@ func (c *clientConn) run() {
 }
 
 // add returns a new call, or nil if the connection takes no more.
-func (c *clientConn) add() *call {
+func (c *clientConn) add(bodyBytes int64) *call {
 	c.callsMu.Lock()
 	defer c.callsMu.Unlock()
-	if c.life.Err() != nil || len(c.calls) == maxCalls {
+	if c.life.Err() != nil || c.held >= maxHeld {
 		return nil
 	}
 	c.last++
-	added := &call{conn: c, number: c.last}
+	added := &call{conn: c, number: c.last, holds: callBytes + bodyBytes}
+	c.held += added.holds
 	added.changed.L = &added.mu
 	c.calls[c.last] = added
 	return added
@@ -53,8 +55,12 @@ func (c *clientConn) add() *call {
 func (c *clientConn) remove(number uint64) bool {
 	c.callsMu.Lock()
 	defer c.callsMu.Unlock()
-	defer delete(c.calls, number)
-	return c.calls[number] != nil
+	removed, ok := c.calls[number]
+	if ok {
+		c.held -= removed.holds
+		delete(c.calls, number)
+	}
+	return ok
 }
 
 func (c *clientConn) receive(k kind, number uint64, payload []byte) error {
@@ -77,6 +83,7 @@ func (c *clientConn) receive(k kind, number uint64, payload []byte) error {
 type call struct {
 	conn   *clientConn
 	number uint64
+	holds  int64
 	// unwatch forgets the request's context.
 	unwatch func() bool
 

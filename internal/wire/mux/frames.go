@@ -29,8 +29,10 @@ const (
 	maxMessage = 256 << 10
 	// window is how much of an answer may be unread.
 	window = 4 << 20
-	// maxCalls is how many calls a client has open on a connection. A server allows as many again for those that were cancelled.
+	// maxCalls is how many calls a client may have open on a connection. A server allows as many again for those that were cancelled.
 	maxCalls = 1 << 16
+	// maxHeld bounds what a Route's open calls make the server hold: their bodies, and callBytes each.
+	maxHeld, callBytes = 32 << 20, 16 << 10
 )
 
 type kind byte

@@ -134,6 +134,31 @@ func TestACallThatIsNotReadStopsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestCallsThatWaitFillAConnectionAndFreeItAgain(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, req *http.Request) {
+		io.Copy(io.Discard, req.Body)
+		w.(http.Flusher).Flush()
+		<-req.Context().Done()
+	}).connect()
+	const fit = (maxHeld-1)/(maxBody+callBytes) + 1
+	for round := range int64(2) {
+		var waiting []io.Closer
+		for range fit + 1 {
+			res, err := r.post(t.Context(), "Other", strings.Repeat("x", maxBody))
+			if err != nil {
+				t.Fatal(err)
+			}
+			waiting = append(waiting, res.Body)
+		}
+		if r.plain.Load() != round+1 {
+			t.Errorf("%d went by HTTP, want the last of each round", r.plain.Load())
+		}
+		for _, body := range waiting {
+			body.Close()
+		}
+	}
+}
+
 func TestACallThatIsCutEndsAtBothEndsAndDoesNotLookWhole(t *testing.T) {
 	for _, how := range []string{"cancel", "close", "stop", "break", "panic"} {
 		t.Run(how, func(t *testing.T) {
@@ -174,7 +199,7 @@ func TestASilentConnectionIsDropped(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn := &clientConn{link: newLink(socket), calls: map[uint64]*call{}}
-	waiting := conn.add()
+	waiting := conn.add(1)
 	go conn.run()
 	go conn.watch(50*time.Millisecond, func() {})
 	if _, err := waiting.roundTrip(httptest.NewRequest(http.MethodPost, "/", strings.NewReader("x"))); err == nil || !strings.Contains(err.Error(), "silent") {

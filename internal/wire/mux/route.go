@@ -15,7 +15,7 @@ import (
 const redialAfter = 10 * time.Second
 
 // A Route makes the calls to one server. Once that has offered it, it opens a connection in the background. No call
-// waits for that: without one they go by Plain, and so do those whose request is large or a stream.
+// waits for that: without one they go by Plain, and so do those whose request is large or a stream, or that find it full.
 type Route struct {
 	// URL is the server's, with no path.
 	URL   string
@@ -32,7 +32,7 @@ type Route struct {
 // Do implements connect.HTTPClient.
 func (r *Route) Do(req *http.Request) (*http.Response, error) {
 	if conn := r.conn.Load(); conn != nil && req.ContentLength > 0 && req.ContentLength <= maxBody {
-		if call := conn.add(); call != nil {
+		if call := conn.add(req.ContentLength); call != nil {
 			return call.roundTrip(req)
 		}
 	}

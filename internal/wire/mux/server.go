@@ -122,12 +122,26 @@ func (c *serverConn) openLocked(call uint64, payload []byte) error {
 	c.answers[call] = a
 	request := http.Request{
 		Method: http.MethodPost, URL: &url.URL{Path: path}, RequestURI: path, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
-		Header: header, Body: io.NopCloser(bytes.NewReader(bytes.Clone(body))), ContentLength: int64(len(body)),
+		Header: header, Body: &requestBody{bytes.Clone(body)}, ContentLength: int64(len(body)),
 		Host: c.opener.Host, RemoteAddr: c.opener.RemoteAddr, TLS: c.opener.TLS,
 	}
 	go a.serve(request.WithContext(a.ctx))
 	return nil
 }
+
+// A requestBody lets go of its bytes once they are read, as its call may then wait for long.
+type requestBody struct{ unread []byte }
+
+func (b *requestBody) Read(p []byte) (int, error) {
+	n := copy(p, b.unread)
+	if b.unread = b.unread[n:]; len(b.unread) > 0 {
+		return n, nil
+	}
+	b.unread = nil
+	return n, io.EOF
+}
+
+func (*requestBody) Close() error { return nil }
 
 // An answer is the http.ResponseWriter of one call.
 type answer struct {

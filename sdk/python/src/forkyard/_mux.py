@@ -17,6 +17,8 @@ _FRAME = struct.Struct(">BQI")
 _OPEN, _CREDIT, _CANCEL, _PING, _HEAD, _DATA, _END, _RESET = range(1, 9)
 _MAX_BODY = 32 << 10
 _MAX_CALLS = 1 << 16
+#: Bounds the bodies of the calls that are open, which the gateway holds.
+_MAX_HELD = 32 << 20
 _CREDIT_AFTER = 1 << 20
 
 
@@ -29,15 +31,13 @@ def _parse_head(head: bytes) -> tuple[int, CIMultiDictProxy[str]]:
 class Call:
     """As much of an aiohttp.ClientResponse as the transport uses."""
 
-    __slots__ = ("status", "headers", "ticks", "_link", "_number", "_unread", "_owed", "_ended", "_error", "_waiter")
-
     headers: CIMultiDictProxy[str]
 
-    def __init__(self, link: Link, number: int, ticks: float) -> None:
+    def __init__(self, link: Link, number: int, size: int, ticks: float) -> None:
         self.status = 0
         #: For how many of the link's ticks it may wait.
         self.ticks = ticks
-        self._link, self._number = link, number
+        self._link, self._number, self._size = link, number, size
         self._unread: list[bytes] = []
         self._owed = 0
         self._ended = False
@@ -73,6 +73,8 @@ class Call:
         return b"".join(pieces)
 
     def release(self) -> None:
+        self._link.held -= self._size
+        self._size = 0
         if self._link.calls.pop(self._number, None):
             self._link.send(_CANCEL, self._number, b"")
 
@@ -108,17 +110,18 @@ class Link:
     def __init__(self, url: str) -> None:
         self.url, self.loop = url, asyncio.get_running_loop()
         self.calls: dict[int, Call] = {}
-        self.ticks = 0
+        self.ticks = self.held = 0
         self._numbers = itertools.count(1)
         self._unsent: deque[bytearray] = deque()
         self._has_unsent = asyncio.Event()
 
     def takes(self, body: bytes) -> bool:
-        return len(body) <= _MAX_BODY and len(self.calls) < _MAX_CALLS
+        return len(body) <= _MAX_BODY and len(self.calls) < _MAX_CALLS and self.held < _MAX_HELD
 
     def open(self, path: str, kind: str, body: bytes, ticks: float) -> Call:
         number = next(self._numbers)
-        self.calls[number] = call = Call(self, number, ticks)
+        self.calls[number] = call = Call(self, number, len(body), ticks)
+        self.held += len(body)
         self.send(_OPEN, number, f"{path}\nContent-Type:{kind}\n\n".encode() + body)
         return call
 
