@@ -1,0 +1,8 @@
+# Forty real hosts, with a slow disk and a silent node
+
+**The question.** Do the pause and the resume hold on Ceph with one slow disk and one silent node, and do the promises, on real machines?
+At 400 hosts one slow disk made a pause take [264 s](preemption.md). What we built against that has met only simulated disks.
+One machine cannot say: its OSDs share a disk, and its hosts a kernel.
+
+**The cluster** is `deploy/fleet/40-hosts`, of 80 cores: the gate on a cut needs 40 hosts. Before it, `deploy/fleet/4-hosts` runs for a few minutes,
+to show that the bundle starts on machines that have no registry.
