@@ -89,3 +89,14 @@ work("after")
 async def test_a_forked_process_leaves_its_parents_connection_alone(box):
     done = subprocess.run([sys.executable, "-c", FORKS, box.id], capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")
+
+
+async def test_calls_that_wait_hold_a_bounded_part_of_the_connection(box, monkeypatch):
+    monkeypatch.setattr("forkyard._mux._MAX_HELD", 100_000)
+    async with Relay() as relay, AsyncClient(relay.url) as other:
+        await relay.until_multiplexed(handle := other.sandbox(box.id))
+        for _ in range(2):
+            posts = relay.posts
+            await asyncio.gather(*(handle.write(f"/file{n}", bytes([n]) * 21_000) for n in range(6)))
+            assert relay.posts == posts + 2
+    assert [await box.read(f"/file{n}") for n in range(6)] == [bytes([n]) * 21_000 for n in range(6)]
