@@ -105,7 +105,7 @@ fi
 mkdir -p "$1/log"
 dir=$(cd "$1" && pwd -P)
 shift
-export CLUSTER_KEYS=$top/cluster/keys FORKYARD_CACHE=$dir/cache OSD_GIB=${OSD_GIB:-24} FORKYARD_HOST_FLAGS=${FORKYARD_HOST_FLAGS:---memory 4GiB}
+export CLUSTER_KEYS=$top/cluster/keys FORKYARD_CACHE=$dir/cache OSD_GIB=${OSD_GIB:-19} FORKYARD_HOST_FLAGS=${FORKYARD_HOST_FLAGS:---memory 4GiB}
 case $1 in
 up | sample) "$1" ;;
 collect) collect "${2:?name a directory for what is collected}" ;;
