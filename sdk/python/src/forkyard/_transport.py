@@ -20,7 +20,7 @@ import warnings
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 
@@ -29,8 +29,10 @@ from ._gateway import BROKEN, Gateway, Response
 from ._wire import Message
 from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
+_AnyTry = TypeVar("_AnyTry", bound="_Try")
 _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
+_STREAM_TYPE = "application/connect+json"
 _decode = json.JSONDecoder().raw_decode
 _SHUN_SECONDS = 10
 #: How long `close` waits for calls that were given up to be undone.
@@ -266,26 +268,10 @@ class Transport:
         self, method: str, request: Message | AsyncIterator[Message], *, slow: float = 0
     ) -> AsyncGenerator[Message, None]:
         """Makes one try at a streaming call. Only the caller knows how to carry on from the middle of it."""
-        body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
-        with _Try(self, request) as attempt:
-            response = await attempt.post(method, "application/connect+json", body, slow)
-            data, flags = bytearray(), 0
-            while piece := await response.content.readany():
-                data += piece
-                while len(data) >= _ENVELOPE.size and not flags & _END_OF_STREAM:
-                    kind, size = _ENVELOPE.unpack_from(data)
-                    if len(data) < (end := _ENVELOPE.size + size):
-                        break
-                    flags, message = kind, _decode(data[_ENVELOPE.size : end].decode())[0]
-                    del data[:end]
-                    if not flags & _END_OF_STREAM:
-                        yield message
-            if not flags & _END_OF_STREAM:
-                raise aiohttp.ClientPayloadError("the answer is cut short")
-        if "metadata" in message:
-            _warn_of(message["metadata"].get(_WARNING, ()))
-        if "error" in message:
-            raise _wire.error(message["error"])
+        with Stream(self, method, request, slow) as stream:
+            while await stream.fill():
+                while (message := stream.take()) is not None:
+                    yield message
 
     async def websocket(self, path: str) -> aiohttp.ClientWebSocketResponse:
         """Opens a WebSocket, in as many tries as there are gateways."""
@@ -364,12 +350,12 @@ class _Try:
     def __init__(self, transport: Transport, request: Message | AsyncIterator[Message]) -> None:
         self._transport, self._url = transport, transport._pick()
         self._response: Response | None = None
-        self._timing = None
+        self._timing: asyncio.Task[None] | None = None
         if transport.delays:
             path = f"/reach/{sandbox}" if (sandbox := _sandbox_of(request)) else "/healthz"
             self._timing = asyncio.create_task(transport._time_answers(self._url + path, transport.delays))
 
-    def __enter__(self) -> _Try:
+    def __enter__(self: _AnyTry) -> _AnyTry:
         return self
 
     async def post(self, method: str, kind: str, body: Any, slow: float) -> Response:
@@ -386,16 +372,67 @@ class _Try:
             raise await _refusal(response)
         return response
 
-    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+    def close(self) -> None:
         if self._timing:
             self._timing.cancel()
         if self._response:
             self._gateway.release(self._response)
+        self._timing = self._response = None
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        self.close()
         if isinstance(error, aiohttp.ClientConnectorCertificateError):
             raise Unauthenticated(f"{error}; FORKYARD_CA names the file of a private authority") from error
         if isinstance(error, BROKEN):
             self._transport._shun(self._url)
             raise Unavailable(f"{self._url}: {error or type(error).__name__}") from error
+
+
+class Stream(_Try):
+    """One try of a streaming call, which the first `fill` makes."""
+
+    __slots__ = ("_method", "_body", "_slow", "_data", "_trailer")
+
+    def __init__(
+        self, transport: Transport, method: str, request: Message | AsyncIterator[Message], slow: float = 0
+    ) -> None:
+        self._body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
+        self._method, self._slow, self._data = method, slow, bytearray()
+        self._trailer: Message | None = None
+        super().__init__(transport, request)
+
+    def take(self) -> Message | None:
+        """Returns the next message, if it has come."""
+        if len(data := self._data) < _ENVELOPE.size or self._trailer is not None:
+            return None
+        flags, size = _ENVELOPE.unpack_from(data)
+        if len(data) < (end := _ENVELOPE.size + size):
+            return None
+        message: Message = _decode(data[_ENVELOPE.size : end].decode())[0]
+        del data[:end]
+        if not flags & _END_OF_STREAM:
+            return message
+        self._trailer = message
+        return None
+
+    async def fill(self) -> bool:
+        """Waits for more, once all has been taken. At the end it returns False, or raises the call's error."""
+        try:
+            response = self._response or await self.post(self._method, _STREAM_TYPE, self._body, self._slow)
+            if piece := await response.content.readany():
+                self._data += piece
+                return True
+            if self._trailer is None:
+                raise aiohttp.ClientPayloadError("the answer is cut short")
+        except BROKEN:
+            with self:
+                raise
+        self.close()
+        if "metadata" in self._trailer:
+            _warn_of(self._trailer["metadata"].get(_WARNING, ()))
+        if "error" in self._trailer:
+            raise _wire.error(self._trailer["error"])
+        return False
 
 
 def _sandbox_of(request: Message | AsyncIterator[Message]) -> str:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import binascii
 import codecs
 import signal
 import time
@@ -13,20 +12,20 @@ from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _wire
+from ._follower import STREAMS, Follower
 from ._transport import warn_if_untried
 from ._wire import Message
-from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
+from .errors import ForkyardError
 from .types import Output, Result
 
 if TYPE_CHECKING:
     from .sandbox import AsyncSandbox
 
 OnText = Callable[[str], object]
-_STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
 
 
 async def _call_back(output: AsyncGenerator[Output, None], callbacks: dict[str, OnText | None]) -> None:
-    decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS}
+    decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in STREAMS}
     async with aclosing(output):
         async for piece in output:
             if (callback := callbacks[piece.stream]) and (text := decoders[piece.stream].decode(piece.data)):
@@ -88,9 +87,10 @@ class AsyncCommand:
             if on_stdout or on_stderr:
                 await _call_back(self._follow(method, request), {"stdout": on_stdout, "stderr": on_stderr})
             else:
-                await anext(self._follow(method, request, yields=False), None)
+                with Follower(self, method, request) as follower:
+                    await follower.advance(to_output=False)
         except ForkyardError as error:
-            error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in _STREAMS)
+            error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in STREAMS)
             raise
         except asyncio.CancelledError:
             if delays and self.pid is None:
@@ -110,61 +110,7 @@ class AsyncCommand:
     def _received(self, stream: Literal["stdout", "stderr"]) -> int:
         return self._skipped[stream] + len(self._output[stream])
 
-    async def _follow(self, method: str, request: Message, yields: bool = True) -> AsyncGenerator[Output, None]:
-        """Yields new output until the command ends or, if the request is for the background, until it starts."""
-        transport, target = self._sandbox._transport, self._sandbox._target(self.id if method == "Exec" else "")
-        target["generation"] = self._generation or target["generation"]
-        attempts, repeated = transport.attempts(), False
-        while self._exit is None:
-            # The offsets are this stream's own, since several may follow one command at once.
-            offsets = {"stdout": self._received("stdout"), "stderr": self._received("stderr")}
-            message = dict(request, target=target)
-            if any(offsets.values()):
-                message |= {f"{stream}Offset": at for stream, at in offsets.items()}
-            if any(self._skipped.values()):
-                message["cut"] = True
-            try:
-                async with aclosing(transport.stream(f"Guest/{method}", message)) as events:
-                    async for event in events:
-                        # Every try is told of the start, and empty events only say that the gateway is waiting.
-                        if ("started" in event) == (self.pid is None):
-                            attempts.progressed()
-                        if "started" in event:
-                            # From here on a retry must find this very state, or it would run the command again.
-                            target["generation"] = self._generation = self._sandbox._observe(event["started"])
-                            if transport.delays and self.pid is None:
-                                own = int(event["started"].get("stalled", {}).get("ownUs", 0)) / 1e6
-                                transport.delays.waited_since(self._made + own)
-                            self.pid = event["started"].get("pid", 0)
-                            request = {**request, "begun": True}
-                            for stream in _STREAMS:
-                                if (begins := int(event["started"].get(f"{stream}Offset", 0))) > offsets[stream]:
-                                    offsets[stream] = begins
-                                    self._skipped[stream] += max(0, begins - self._received(stream))
-                        self._exit = event.get("exit", self._exit)
-                        for stream in _STREAMS:
-                            if stream in event and (data := binascii.a2b_base64(event[stream])):
-                                self._output[stream] += data[self._received(stream) - offsets[stream] :]
-                                offsets[stream] += len(data)
-                                if yields:
-                                    yield Output(stream, data)
-                raise Unavailable("the stream ended before the command did")
-            except Unavailable as error:
-                if self._exit is not None or (request.get("background") and self.pid is not None):
-                    return
-                await attempts.failed(error)
-                repeated = True
-            except Refused as error:
-                if not repeated:
-                    raise
-                await attempts.failed(Unavailable(f"an earlier try may have started the command, and now {error}"))
-            except SandboxLost:
-                with self._sandbox._noting_loss(target):
-                    raise
-            except ForkyardError as error:
-                if error._exit is not None or isinstance(error, Interrupted):
-                    result = self._result({"code": -1} if error._exit is None else error._exit)
-                    error.stalled = result.stalled
-                    if isinstance(error, Interrupted | LimitExceeded):
-                        error.result = result
-                raise
+    async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
+        with Follower(self, method, request) as follower:
+            while output := await follower.advance(to_output=True):
+                yield output
