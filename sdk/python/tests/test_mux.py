@@ -100,3 +100,11 @@ async def test_calls_that_wait_hold_a_bounded_part_of_the_connection(box, monkey
             await asyncio.gather(*(handle.write(f"/file{n}", bytes([n]) * 21_000) for n in range(6)))
             assert relay.posts == posts + 2
     assert [await box.read(f"/file{n}") for n in range(6)] == [bytes([n]) * 21_000 for n in range(6)]
+
+
+async def test_a_burst_after_the_first_answer_waits_for_the_connection(box, monkeypatch):
+    monkeypatch.setattr("forkyard._gateway._TICK", 60)
+    async with Relay() as relay, AsyncClient(relay.url) as yard:
+        await (handle := yard.sandbox(box.id)).stat("/")
+        await asyncio.gather(*(handle.stat("/") for _ in range(200)))
+        assert relay.posts <= 17

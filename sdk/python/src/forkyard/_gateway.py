@@ -28,6 +28,8 @@ _PROBE_TICKS = 8
 _DIALS = 2
 #: The pause after that, as behind a proxy that passes no WebSockets.
 _REDIAL_SECONDS = 10
+#: With this many calls under way, further ones wait a tick for the first link.
+_BURST = 16
 
 
 class Gateway:
@@ -50,6 +52,7 @@ class Gateway:
         self._link: Link | None = None
         self._linking: asyncio.Task[None] | None = None
         self._dials_left, self._redial_at = 0, 0.0
+        self._first_dial = asyncio.Event()
         self._hear()
 
     async def close(self) -> None:
@@ -60,6 +63,8 @@ class Gateway:
 
     async def post(self, pool: str, path: str, kind: str, body: Any, silence: float) -> Response:
         """Returns a response, for `release`."""
+        if len(self._calls) >= _BURST and self._linking:
+            await self._first_dial.wait()
         if self._dials_left and not self._linking:
             self._link = self._open_link()
         if not (self._link and isinstance(body, bytes) and self._link.takes(body)):
@@ -94,6 +99,7 @@ class Gateway:
 
     def _open_link(self) -> Link:
         link = Link(self._url)
+        link.loop.call_later(_TICK, self._first_dial.set)
         self._linking = self._start(self._serve(link))
         self._dials_left, self._redial_at = max(0, self._dials_left - 1), time.monotonic() + _REDIAL_SECONDS
         return link
@@ -107,6 +113,7 @@ class Gateway:
             link.ping()
             while self._serves() and (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
                 self._link, self._dials_left = link, _DIALS
+                self._first_dial.set()
                 self._hear()
                 link.receive(message.data)
             why = "the connection has ended"
