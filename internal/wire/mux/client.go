@@ -117,8 +117,8 @@ func (c *call) roundTrip(req *http.Request) (*http.Response, error) {
 
 func (c *call) open(req *http.Request) error {
 	defer req.Body.Close()
-	payload := buffers.Get().(*[]byte)
-	defer recycle(payload)
+	payload := pieces.get()
+	defer pieces.put(payload)
 	*payload = appendHead(*payload, req.URL.Path, req.Header)
 	at, size := len(*payload), int(req.ContentLength)
 	*payload = slices.Grow(*payload, size)[:at+size]

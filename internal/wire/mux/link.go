@@ -16,8 +16,6 @@ import (
 const (
 	// maxQueued is how many messages wait for the socket before their senders do.
 	maxQueued = 8
-	// linger is how long frames that are in no hurry wait for others to leave with.
-	linger = 5 * time.Millisecond
 
 	readBuffer, writeBuffer = 16 << 10, 2*maxBody + 1<<10
 )
@@ -33,22 +31,29 @@ type link struct {
 	mu    sync.Mutex
 	queue []*[]byte
 	// room, if anybody waits, is closed when the queue is taken.
-	room      chan struct{}
-	timer     *time.Timer
-	lingering bool
+	room chan struct{}
 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+type pool struct{ sync.Pool }
 
-func recycle(buffer *[]byte) {
+// These are apart, so that thousands of calls with short pieces do not hold a message's buffer each.
+var messages, pieces pool
+
+func (p *pool) get() *[]byte {
+	if buffer, ok := p.Get().(*[]byte); ok {
+		return buffer
+	}
+	return new([]byte)
+}
+
+func (p *pool) put(buffer *[]byte) {
 	*buffer = (*buffer)[:0]
-	buffers.Put(buffer)
+	p.Put(buffer)
 }
 
 func newLink(socket *websocket.Conn) *link {
 	l := &link{socket: socket, wake: make(chan struct{}, 1)}
 	l.life, l.end = context.WithCancelCause(context.Background())
-	l.timer = time.AfterFunc(linger, l.flush)
 	socket.SetReadLimit(maxMessage)
 	go func() { l.close(l.write()) }()
 	return l
@@ -82,35 +87,23 @@ func (l *link) awaitRoom(ctx context.Context) error {
 	return cmp.Or(ctx.Err(), context.Cause(l.life))
 }
 
-// send has a frame leave at once.
-func (l *link) send(k kind, call uint64, payload []byte) {
+type frame struct {
+	kind    kind
+	payload []byte
+}
+
+func (l *link) send(k kind, call uint64, payload []byte) { l.sendAll(call, frame{k, payload}) }
+
+func (l *link) sendAll(call uint64, frames ...frame) {
 	l.mu.Lock()
-	l.addLocked(k, call, payload)
+	for _, f := range frames {
+		if len(l.queue) == 0 || len(*l.queue[len(l.queue)-1]) >= maxBody {
+			l.queue = append(l.queue, messages.get())
+		}
+		last := l.queue[len(l.queue)-1]
+		*last = appendFrame(*last, f.kind, call, f.payload)
+	}
 	l.mu.Unlock()
-	l.flush()
-}
-
-// sendSoon has a frame leave with the next, or after linger.
-func (l *link) sendSoon(k kind, call uint64, payload []byte) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.addLocked(k, call, payload); len(l.queue) > 1 {
-		l.flush()
-	} else if !l.lingering {
-		l.lingering = true
-		l.timer.Reset(linger)
-	}
-}
-
-func (l *link) addLocked(k kind, call uint64, payload []byte) {
-	if len(l.queue) == 0 || len(*l.queue[len(l.queue)-1]) >= maxBody {
-		l.queue = append(l.queue, buffers.Get().(*[]byte))
-	}
-	last := l.queue[len(l.queue)-1]
-	*last = appendFrame(*last, k, call, payload)
-}
-
-func (l *link) flush() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -128,10 +121,6 @@ func (l *link) write() error {
 		runtime.Gosched() // to calls that are about to add to the queue
 		l.mu.Lock()
 		taken, l.queue = l.queue, taken[:0]
-		if l.lingering {
-			l.lingering = false
-			l.timer.Stop()
-		}
 		if l.room != nil {
 			close(l.room)
 			l.room = nil
@@ -141,7 +130,7 @@ func (l *link) write() error {
 			if err := l.socket.WriteMessage(websocket.BinaryMessage, *message); err != nil {
 				return err
 			}
-			recycle(message)
+			messages.put(message)
 			taken[i] = nil
 		}
 	}

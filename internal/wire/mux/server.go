@@ -116,7 +116,7 @@ func (c *serverConn) openLocked(call uint64, payload []byte) error {
 			header[name] = values
 		}
 	}
-	a := &answer{conn: c, call: call, header: http.Header{}, began: time.Now(), granted: make(chan struct{}, 1)}
+	a := &answer{conn: c, call: call, header: http.Header{}, granted: make(chan struct{}, 1)}
 	a.ctx, a.cancel = context.WithCancel(c.values)
 	a.window.Store(window)
 	c.answers[call] = a
@@ -149,15 +149,23 @@ type answer struct {
 	call    uint64
 	ctx     context.Context
 	cancel  context.CancelFunc
-	began   time.Time
 	window  atomic.Int64
 	granted chan struct{}
 
-	header  http.Header
+	header http.Header
+
+	// mu is held while the handler or the timer sends, which may wait.
+	mu      sync.Mutex
 	hasHead bool
-	// unsent is what has been written since the last frame. It is nil if nothing has.
-	unsent *[]byte
+	// head and body are what has yet to be sent, or nil.
+	head, body *[]byte
+	// timer sets lingered.
+	timer    *time.Timer
+	lingered bool
 }
+
+// linger is how long an answer's first flushes wait, so that a short command's start, output and end leave in one write.
+const linger = 5 * time.Millisecond
 
 func (a *answer) serve(r *http.Request) {
 	last := reset
@@ -165,20 +173,26 @@ func (a *answer) serve(r *http.Request) {
 		if value := recover(); value != nil && value != http.ErrAbortHandler {
 			slog.Error("a call has panicked", "path", r.URL.Path, "panic", value, "stack", string(debug.Stack()))
 		}
-		// Until there is room it counts as open, which bounds what a client that never reads makes us hold.
-		if a.conn.awaitRoom(a.ctx) == nil {
-			a.conn.send(last, a.call, nil)
-		}
-		a.cancel()
-		a.conn.callsMu.Lock()
-		defer a.conn.callsMu.Unlock()
-		delete(a.conn.answers, a.call)
+		a.finish(last)
 	}()
 	growStack(0)
 	a.conn.handler.ServeHTTP(a, r)
-	if a.sendUnsent() == nil {
-		last = end
+	a.WriteHeader(http.StatusOK)
+	last = end
+}
+
+func (a *answer) finish(last kind) {
+	a.mu.Lock()
+	if a.timer != nil {
+		a.timer.Stop()
 	}
+	// Until there is room it counts as open, which bounds what a client that never reads makes us hold.
+	_ = a.sendLocked(last) // nobody is left to tell
+	a.cancel()
+	a.mu.Unlock()
+	a.conn.callsMu.Lock()
+	defer a.conn.callsMu.Unlock()
+	delete(a.conn.answers, a.call)
 }
 
 // growStack gives a new goroutine the stack that a call needs, while there is next to nothing to copy.
@@ -200,51 +214,84 @@ func (a *answer) grant(bytes uint32) {
 func (a *answer) Header() http.Header { return a.header }
 
 func (a *answer) WriteHeader(status int) {
-	if !a.hasHead && a.conn.awaitRoom(a.ctx) == nil {
-		a.hasHead = true
-		a.conn.sendSoon(head, a.call, appendHead(make([]byte, 0, 256), strconv.Itoa(status), a.header))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.writeHeaderLocked(status)
+}
+
+func (a *answer) writeHeaderLocked(status int) {
+	if !a.hasHead {
+		a.hasHead, a.head = true, pieces.get()
+		*a.head = appendHead(*a.head, strconv.Itoa(status), a.header)
 	}
 }
 
 func (a *answer) Write(p []byte) (written int, err error) {
-	for a.WriteHeader(http.StatusOK); written < len(p) && err == nil; {
-		if a.unsent == nil {
-			a.unsent = buffers.Get().(*[]byte)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for a.writeHeaderLocked(http.StatusOK); written < len(p) && err == nil; {
+		if a.body == nil {
+			a.body = pieces.get()
 		}
-		n := min(len(p)-written, maxBody-len(*a.unsent))
-		*a.unsent = append(*a.unsent, p[written:written+n]...)
-		if written += n; len(*a.unsent) == maxBody {
-			err = a.sendUnsent()
+		n := min(len(p)-written, maxBody-len(*a.body))
+		*a.body = append(*a.body, p[written:written+n]...)
+		if written += n; len(*a.body) == maxBody {
+			err = a.sendLocked(0)
 		}
 	}
 	return written, err
 }
 
-// Flush lingers at first, so that a short command's start, output and end leave in one write.
 func (a *answer) Flush() {
-	if a.sendUnsent() == nil && time.Since(a.began) >= linger {
-		a.conn.flush()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.writeHeaderLocked(http.StatusOK); a.lingered {
+		_ = a.sendLocked(0) // the call's context says so too
+	} else if a.timer == nil {
+		a.timer = time.AfterFunc(linger, a.stopLingering)
 	}
 }
 
-// sendUnsent fails only for good: the call is cancelled, or the connection has ended.
-func (a *answer) sendUnsent() error {
-	if a.WriteHeader(http.StatusOK); a.unsent == nil {
-		return a.ctx.Err()
+func (a *answer) stopLingering() {
+	a.mu.Lock()
+	a.lingered = true
+	a.mu.Unlock()
+	a.Flush()
+}
+
+// sendLocked sends what has been written, and then last unless that is zero.
+// It fails only for good: the call is cancelled, or the connection has ended.
+func (a *answer) sendLocked(last kind) error {
+	frames := make([]frame, 0, 3)
+	if a.head != nil {
+		frames = append(frames, frame{head, *a.head})
 	}
-	size := int64(len(*a.unsent))
+	if a.body != nil {
+		frames = append(frames, frame{data, *a.body})
+		a.spendWindow(int64(len(*a.body)))
+	}
+	if last != 0 {
+		frames = append(frames, frame{kind: last})
+	}
+	if err := a.conn.awaitRoom(a.ctx); err != nil {
+		return err
+	}
+	a.conn.sendAll(a.call, frames...)
+	for _, sent := range [...]*[]byte{a.head, a.body} {
+		if sent != nil {
+			pieces.put(sent)
+		}
+	}
+	a.head, a.body = nil, nil
+	return nil
+}
+
+func (a *answer) spendWindow(size int64) {
 	for a.window.Load() < size && a.ctx.Err() == nil {
 		select {
 		case <-a.granted:
 		case <-a.ctx.Done():
 		}
 	}
-	if err := a.conn.awaitRoom(a.ctx); err != nil {
-		return err
-	}
 	a.window.Add(-size)
-	a.conn.sendSoon(data, a.call, *a.unsent)
-	recycle(a.unsent)
-	a.unsent = nil
-	return nil
 }
