@@ -1,7 +1,6 @@
 package mux
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -90,7 +89,7 @@ type call struct {
 	mu       sync.Mutex
 	changed  sync.Cond
 	response *http.Response
-	unread   bytes.Buffer
+	unread   queue
 	// owed is what has been read since the last credit.
 	owed int
 	// err comes after unread.
@@ -150,8 +149,8 @@ func (c *call) receive(k kind, payload []byte) error {
 			return errProtocol
 		}
 		c.response = &http.Response{Status: first, StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Header: header, Body: c, ContentLength: -1}
-	case k == data && c.response != nil && c.unread.Len()+len(payload) <= window:
-		c.unread.Write(payload)
+	case k == data && c.response != nil && c.unread.size+len(payload) <= window:
+		c.unread.write(payload)
 	case k == end && c.response != nil:
 		c.err = io.EOF
 	case k == reset:
@@ -180,13 +179,13 @@ func (c *call) giveUp(err error) {
 func (c *call) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.unread.Len() == 0 {
+	for c.unread.size == 0 {
 		if c.err != nil {
 			return 0, c.err
 		}
 		c.changed.Wait()
 	}
-	n := copy(p, c.unread.Next(len(p)))
+	n := c.unread.read(p)
 	if c.owed += n; c.owed >= window/4 && c.err == nil {
 		c.conn.send(credit, c.number, binary.BigEndian.AppendUint32(nil, uint32(c.owed)))
 		c.owed = 0

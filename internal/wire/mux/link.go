@@ -34,23 +34,6 @@ type link struct {
 	room chan struct{}
 }
 
-type pool struct{ sync.Pool }
-
-// These are apart, so that thousands of calls with short pieces do not hold a message's buffer each.
-var messages, pieces pool
-
-func (p *pool) get() *[]byte {
-	if buffer, ok := p.Get().(*[]byte); ok {
-		return buffer
-	}
-	return new([]byte)
-}
-
-func (p *pool) put(buffer *[]byte) {
-	*buffer = (*buffer)[:0]
-	p.Put(buffer)
-}
-
 func newLink(socket *websocket.Conn) *link {
 	l := &link{socket: socket, wake: make(chan struct{}, 1)}
 	l.life, l.end = context.WithCancelCause(context.Background())
