@@ -18,6 +18,13 @@
 - **docker-py's streams swallow a reset** (`CancellableStream` turns `OSError` into the end), and SWE-bench never inspects the exec of its tests. So the container's next exec fails; that harness runs `git diff` next.
 - **The CLI exits with 1** for any error of a daemon, and mini-swe-agent shows that to the model. Nothing that a server sends can make it raise. These two are DK-1.
 
+## What an independent check found
+Each has a test that failed first.
+- A commit passed on its container's limits, so a plain `run` of it could not fork.
+- `pkill sleep` in an exec ended the container, where Docker shields process 1. Now a client's `stop` or `kill` leaves a note in the log, and without one the container outlives such a signal.
+- An exec's id showed its variables to whoever read a client's error. It is now sealed with the API key.
+- `stop`, `kill`, `logs` and `cp` waited for ever on a paused container, and polling `inspect` never resumed one that was stored.
+
 ## Runs
 docker-py's integration tests (5eb575b0, with docker-py 7.2.0), in the nine files for containers, execs, images and the client; a busybox tree stood in for Alpine. The files for swarms, plugins, networks,
 volumes, builds and health checks were not run, as those are refused. Nor were those for contexts and connections, and one import, which use other addresses.

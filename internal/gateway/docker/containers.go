@@ -124,8 +124,10 @@ func noContainer(what string) error {
 	return api.Errorf(api.NotFound, "No such container: %.80s", what)
 }
 
+type containerEndpoint func(http.ResponseWriter, *http.Request, *container) error
+
 // on finds the container that a request's path names.
-func (h *Handler) on(serve func(http.ResponseWriter, *http.Request, *container) error) endpoint {
+func (h *Handler) on(serve containerEndpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		c, err := h.find(r.Context(), r.PathValue("id"))
 		if err != nil {
@@ -224,13 +226,4 @@ func (h *Handler) remove(w http.ResponseWriter, r *http.Request, c *container) e
 	}
 	defer h.known.Invalidate(c.ID)
 	return done(w, c.Destroy(r.Context()))
-}
-
-func pause(w http.ResponseWriter, r *http.Request, c *container) error {
-	return done(w, c.PauseAndHold(r.Context()))
-}
-
-func (h *Handler) unpause(w http.ResponseWriter, r *http.Request, c *container) error {
-	// Not through the container's own handle, which would move on to the generation after a loss.
-	return done(w, h.yard.Sandbox(c.ID).Resume(r.Context(), client.Options{Queue: queueFor}))
 }

@@ -38,6 +38,7 @@ type Handler struct {
 	life   context.Context
 	yard   *client.Client
 	tokens []string
+	seals  seals
 	routes *http.ServeMux
 	// known has containers by id, for what never changes of them.
 	known *otter.Cache[string, *container]
@@ -53,7 +54,7 @@ type Handler struct {
 // New returns a Handler that works until ctx ends. The client must not accept interrupted commands. With no keys, everybody is let in.
 func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 	h := &Handler{
-		life: ctx, yard: yard, routes: http.NewServeMux(),
+		life: ctx, yard: yard, seals: newSeals(keys), routes: http.NewServeMux(),
 		known:      otter.Must(&otter.Options[string, *container]{MaximumSize: 4096}),
 		imageNames: otter.Must(&otter.Options[string, string]{MaximumSize: 65536}),
 		ends:       otter.Must(&otter.Options[string, end]{MaximumSize: 65536}),
@@ -77,17 +78,17 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 		{"GET /containers/json", h.list, "all limit filters"},
 		{"GET /containers/{id}/json", h.on(h.inspect), ""},
 		{"POST /containers/{id}/start", h.on(h.start), ""},
-		{"POST /containers/{id}/stop", h.on(h.stop), "t signal"},
-		{"POST /containers/{id}/kill", h.on(h.kill), "signal"},
+		{"POST /containers/{id}/stop", h.unpausing(h.stop), "t signal"},
+		{"POST /containers/{id}/kill", h.unpausing(h.kill), "signal"},
 		{"POST /containers/{id}/wait", h.on(h.wait), "condition"},
-		{"POST /containers/{id}/pause", h.on(pause), ""},
+		{"POST /containers/{id}/pause", h.unlessPaused(pause), ""},
 		{"POST /containers/{id}/unpause", h.on(h.unpause), ""},
 		{"DELETE /containers/{id}", h.on(h.remove), "force v"},
-		{"POST /containers/{id}/attach", h.on(h.attach), "logs stream stdin stdout stderr"},
-		{"GET /containers/{id}/logs", h.on(h.logs), "follow stdout stderr tail"},
+		{"POST /containers/{id}/attach", h.unlessPaused(h.attach), "logs stream stdin stdout stderr"},
+		{"GET /containers/{id}/logs", h.unlessPaused(h.logs), "follow stdout stderr tail"},
 		{"POST /containers/{id}/resize", h.on(resize), "h w"},
-		{"GET /containers/{id}/archive", h.on(getArchive), "path"},
-		{"PUT /containers/{id}/archive", h.on(putArchive), "path noOverwriteDirNonDir"},
+		{"GET /containers/{id}/archive", h.unlessPaused(getArchive), "path"},
+		{"PUT /containers/{id}/archive", h.unlessPaused(putArchive), "path noOverwriteDirNonDir"},
 		{"POST /containers/{id}/exec", h.on(h.createExec), ""},
 		{"POST /exec/{id}/start", h.onExec(h.startExec), ""},
 		{"POST /exec/{id}/resize", h.onExec(resizeExec), "h w"},

@@ -3,7 +3,6 @@ package docker
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"io"
 	"net/http"
 	"strconv"
@@ -38,12 +37,19 @@ func (h *Handler) running(ctx context.Context, c *container, key string) (*api.C
 	return nil, err
 }
 
-func (h *Handler) checkRunning(ctx context.Context, c *container) error {
+var errNotRunning = conflict("the container is not running")
+
+// checkRunning also reports whether the container has outlived its main command.
+func (h *Handler) checkRunning(ctx context.Context, c *container) (outlived bool, err error) {
 	running, err := h.running(ctx, c, c.mainKey())
-	if err == nil && running == nil {
-		err = conflict("container %s is not running", c.ID)
+	if err != nil || running != nil {
+		return false, err
 	}
-	return err
+	main, err := h.mainEntry(ctx, c)
+	if err == nil && (main == nil || main.Exit != nil) {
+		err = errNotRunning
+	}
+	return true, err
 }
 
 // unheardFault returns, once, the fault of an exec that nobody has inspected. docker-py's streams hide a reset from their readers.
@@ -71,11 +77,17 @@ func (h *Handler) createExec(w http.ResponseWriter, r *http.Request, c *containe
 		return err
 	}
 	env, err := req.env(c.record.Spec.GetEnv())
-	if err = cmp.Or(err, h.checkRunning(r.Context(), c)); err != nil {
+	if err != nil {
+		return err
+	}
+	outlived, err := h.checkRunning(r.Context(), c)
+	if err != nil {
 		return err
 	}
 	encoded, err := proto.Marshal(&api.ExecRequest{
-		Argv: req.Cmd, Env: env, User: req.User, Workdir: req.WorkingDir, KeepStdin: req.AttachStdin, Pty: terminal(req.Tty, req.ConsoleSize),
+		Unlogged: outlived, // or the log would come to drop the main command
+		Argv:     req.Cmd, Env: env, User: req.User, Workdir: req.WorkingDir,
+		KeepStdin: req.AttachStdin, Pty: terminal(req.Tty, req.ConsoleSize),
 	})
 	if err != nil {
 		return err
@@ -91,7 +103,7 @@ func (h *Handler) createExec(w http.ResponseWriter, r *http.Request, c *containe
 		h.longExecs.Set(key, encoded)
 		encoded = nil
 	}
-	return reply(w, http.StatusCreated, object{"Id": strings.Join([]string{c.ID, key, outputs, base64.RawURLEncoding.EncodeToString(encoded)}, ".")})
+	return reply(w, http.StatusCreated, object{"Id": strings.Join([]string{c.ID, key, outputs, h.seals.seal(encoded)}, ".")})
 }
 
 var errNoExec = api.Errorf(api.NotFound, "No such exec instance")
@@ -99,8 +111,8 @@ var errNoExec = api.Errorf(api.NotFound, "No such exec instance")
 func (h *Handler) onExec(serve func(http.ResponseWriter, *http.Request, execution) error) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		parts := strings.Split(r.PathValue("id"), ".")
-		request, err := base64.RawURLEncoding.DecodeString(parts[len(parts)-1])
-		if len(parts) != 4 || err != nil {
+		request, ok := h.seals.open(parts[len(parts)-1])
+		if len(parts) != 4 || !ok {
 			return errNoExec
 		}
 		c, err := h.find(r.Context(), parts[0])
@@ -129,7 +141,7 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 		return errNoExec
 	}
 	req := &api.ExecRequest{
-		Target: &api.Target{Key: e.key}, Background: start.Detach, MaxOutput: anyOutput,
+		Target: &api.Target{Key: e.key}, Background: start.Detach, MaxOutput: anyOutput, Unlogged: given.Unlogged,
 		Argv: given.Argv, Env: given.Env, User: given.User, Workdir: given.Workdir, KeepStdin: given.KeepStdin && !start.Detach, Pty: given.Pty,
 	}
 	if start.Detach {

@@ -25,6 +25,8 @@ type state struct {
 	started time.Time
 	end
 	oomKilled bool
+	// stored says that it counts as running, but goes on only at a call, as after a drain.
+	stored bool
 }
 
 func (s state) running() bool { return s.status == running || s.status == paused }
@@ -50,6 +52,8 @@ func (h *Handler) state(ctx context.Context, c *container) (s state, err error) 
 		}
 	} else if record.OnHold {
 		s.status = paused
+	} else {
+		s.stored = record.State == api.Sandbox_PAUSED
 	}
 	return s, nil
 }
@@ -77,6 +81,9 @@ func describeSpec(spec *api.Spec) object {
 
 func (h *Handler) inspect(w http.ResponseWriter, r *http.Request, c *container) error {
 	s, err := h.shownState(r.Context(), c)
+	if err == nil && s.stored { // a client may only ever poll, and its end must come
+		_, err = h.running(r.Context(), c, c.mainKey())
+	}
 	if err != nil {
 		return err
 	}

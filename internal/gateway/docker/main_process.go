@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,14 +31,44 @@ const (
 // mainKey is the id of the container's main command.
 func (c *container) mainKey() string { return "docker-" + c.ID }
 
+// A note is an empty command, by which the log shows any gateway what a client has asked for.
+const signalNote, pauseNote, unpauseNote = ": docker kill", ": docker pause", ": docker unpause"
+
+func (c *container) note(ctx context.Context, text string) error {
+	res, err := c.Exec(ctx, &api.ExecRequest{Script: text}, client.Output{})
+	if kind := api.KindOf(err); res.Exit != nil || kind == api.Invalid || kind == api.LimitExceeded { // it is logged even so
+		return nil
+	}
+	return err
+}
+
+// log has only what began in this container.
+func (h *Handler) log(ctx context.Context, c *container) (*api.CommandLog, error) {
+	log, err := client.Call(ctx, h.yard, h.yard.Yard.GetLog, &api.GetRequest{Id: c.ID})
+	if err == nil {
+		log.Entries = slices.DeleteFunc(log.Entries, func(entry *api.LogEntry) bool { return entry.Sandbox != c.ID })
+	}
+	return log, err
+}
+
+// Under Docker the main process is process 1, which others in its container cannot end with these.
+var harmlessToInit = []unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGKILL, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2}
+
 // mainEntry returns the log's entry of the main command, or nil before its start. It is the first that began in this sandbox.
 // Whoever finds that it has ended ends the container.
 func (h *Handler) mainEntry(ctx context.Context, c *container) (main *api.LogEntry, err error) {
-	log, err := client.Call(ctx, h.yard, h.yard.Yard.GetLog, &api.GetRequest{Id: c.ID})
+	log, err := h.log(ctx, c)
+	signalled := false
 	for _, entry := range log.GetEntries() {
-		if entry.Sandbox == c.ID && (entry.Exit != nil || entry.Error == "") && (main == nil || entry.Started.AsTime().Before(main.Started.AsTime())) {
+		signalled = signalled || entry.Command == signalNote
+		ran := (entry.Exit != nil || entry.Error == "") && entry.Command != pauseNote && entry.Command != unpauseNote
+		if ran && (main == nil || entry.Started.AsTime().Before(main.Started.AsTime())) {
 			main = entry
 		}
+	}
+	if exit := main.GetExit(); slices.Contains(harmlessToInit, unix.Signal(exit.GetSignal())) &&
+		!signalled && exit.OomKills == 0 && main.Error == "" && len(log.Entries) > 1 {
+		main.Exit = nil // an exec has done that, as by `pkill sleep`, so the container runs on
 	}
 	if main.GetExit() != nil && !log.Saved && !c.ended.Load() {
 		err = h.endContainer(ctx, c)
@@ -138,10 +170,11 @@ func (h *Handler) awaitStart(ctx context.Context, c *container) (main *api.LogEn
 func (h *Handler) awaitEnd(ctx context.Context, c *container) end {
 	main, err := h.awaitStart(ctx, c)
 	if err == nil && main.Exit == nil {
-		fault := c.await(ctx, c.mainKey()).fault
-		if main, err = h.mainEntry(ctx, c); main.GetExit() == nil {
-			err = cmp.Or(fault, err, api.Errorf(api.SandboxLost, "the container was lost as it ended"))
-		}
+		c.await(ctx, c.mainKey())
+		err = poll(ctx, func() (bool, error) {
+			main, err = h.liveEntry(ctx, c)
+			return main.GetExit() != nil, err
+		})
 	}
 	if err != nil {
 		return end{fault: err}
@@ -184,14 +217,21 @@ func (h *Handler) wait(w http.ResponseWriter, r *http.Request, c *container) err
 
 func (h *Handler) kill(w http.ResponseWriter, r *http.Request, c *container) error {
 	signal, err := parseSignal(cmp.Or(r.URL.Query().Get("signal"), "KILL"))
-	if err = cmp.Or(err, h.checkRunning(r.Context(), c)); err != nil {
+	if err == nil {
+		_, err = h.checkRunning(r.Context(), c)
+	}
+	if err != nil {
 		return err
 	}
 	return done(w, h.signalMain(r.Context(), c, signal))
 }
 
 func (h *Handler) signalMain(ctx context.Context, c *container, signal int32) error {
-	if err := c.Signal(ctx, c.mainKey(), signal); err != nil || signal != int32(unix.SIGKILL) {
+	if err := c.note(ctx, signalNote); err != nil {
+		return err
+	}
+	// One that an exec has ended may be forgotten by now.
+	if err := c.Signal(ctx, c.mainKey(), signal); api.KindOf(err) != api.NotFound && (err != nil || signal != int32(unix.SIGKILL)) {
 		return err
 	}
 	c.await(ctx, c.mainKey())
@@ -209,15 +249,15 @@ func (h *Handler) stop(w http.ResponseWriter, r *http.Request, c *container) err
 			return api.Errorf(api.Invalid, "t must be a number of seconds")
 		}
 	}
-	switch running, err := h.running(ctx, c, c.mainKey()); {
+	switch _, err := h.checkRunning(ctx, c); {
 	case api.KindOf(err) == api.SandboxLost && c.AutoRemove:
 		return done(w, c.Destroy(ctx))
-	case err != nil && api.KindOf(err) != api.SandboxLost:
-		return err
-	case running == nil:
+	case api.KindOf(err) == api.SandboxLost || errors.Is(err, errNotRunning):
 		return reply(w, http.StatusNotModified, nil)
+	case err != nil:
+		return err
 	}
-	if err := c.Signal(ctx, c.mainKey(), signal); err != nil {
+	if err := h.signalMain(ctx, c, signal); err != nil {
 		return err
 	}
 	if seconds < 0 {

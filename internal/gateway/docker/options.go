@@ -152,8 +152,10 @@ func (c createRequest) spec(image *api.Spec) (*api.Spec, error) {
 		Env: env, User: c.User, Workdir: c.WorkingDir, Startup: startup,
 		Network: &api.Network{Open: host.NetworkMode != "none" && !c.NetworkDisabled},
 		Limits: &api.Limits{
-			MemoryMb: uint64(max(host.Memory, 0)+1<<20-1) >> 20, Processes: uint32(max(host.PidsLimit, 0)),
-			Cpus: uint32(min((host.NanoCPUs+1e9-1)/1e9, api.MaxCPUs+1)),
+			// Docker's images have no limits, so a committed one passes on none below the defaults.
+			MemoryMb:  cmp.Or(uint64(max(host.Memory, 0)+1<<20-1)>>20, max(image.GetLimits().GetMemoryMb(), api.DefaultMemoryMB)),
+			Processes: cmp.Or(uint32(max(host.PidsLimit, 0)), max(image.GetLimits().GetProcesses(), api.DefaultProcesses)),
+			Cpus:      cmp.Or(uint32(min((host.NanoCPUs+1e9-1)/1e9, api.MaxCPUs+1)), max(image.GetLimits().GetCpus(), api.DefaultCPUs)),
 		},
 	}, err
 }

@@ -1,5 +1,6 @@
 """Docker's own clients, and a trainer's, with nothing changed but DOCKER_HOST."""
 
+import base64
 import hashlib
 import io
 import os
@@ -145,6 +146,42 @@ def test_a_slow_docker_py_loses_no_output_with_the_headers(container, monkeypatc
     monkeypatch.setattr(socket.SocketIO, "readinto", lambda *args: time.sleep(0.3) or read(*args))
     assert container.exec_run("echo quick").output == b"quick\n"
     assert container.exec_run("echo quick", tty=True).output == b"quick\r\n"
+
+
+def test_an_exec_cannot_end_its_container(container):
+    container.exec_run(["sh", "-c", "kill -9 -1"])
+    for _ in range(60):  # until the log has dropped the main command
+        assert container.exec_run(["echo", "-n", "x" * 500]) == (0, b"x" * 500)
+    container.reload()
+    assert container.status == "running"
+    container.stop()
+    assert container.wait() == {"StatusCode": 137}
+
+
+def test_a_commit_passes_on_no_low_limits(engine):
+    image = engine.containers.run("base", "sleep 1h", detach=True, pids_limit=20, mem_limit="64m").commit()
+    script = "for i in $(seq 40); do sleep 1h >&- 2>&- & done; python3 -c 'print(len(b\"x\" * 10**8))'"
+    assert engine.containers.run(image, ["sh", "-c", script]) == b"100000000\n"
+
+
+def test_an_id_shows_no_secret(engine, container):
+    made = engine.api.exec_create(container.id, "printenv TOKEN", environment={"TOKEN": "hunter2"})["Id"]
+    assert b"hunter2" not in base64.urlsafe_b64decode(made.rpartition(".")[2] + "==")
+    assert engine.api.exec_start(made) == b"hunter2\n"
+
+
+def test_a_pause_leaves_no_client_waiting(engine, container):
+    container.pause()
+    with pytest.raises(APIError, match="is paused"):
+        container.logs()
+    container.kill()
+    assert container.wait() == {"StatusCode": 137}
+    stored = engine.containers.run("base", "sleep 3", detach=True)
+    with Client() as yard:
+        yard.sandbox(stored.id).pause()
+    while stored.status not in ("exited", "dead"):
+        time.sleep(0.1)
+        stored.reload()
 
 
 def test_a_name_goes_to_one_container_at_most(engine):
