@@ -134,7 +134,7 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 	}
 	f.mu.Lock()
 	f.dirsLeft--
-	d := a.listings[f.shared[tree.Ref()]]
+	d := a.listings[f.shared[tree.Key()]]
 	listed := d != nil && d.whole
 	f.mu.Unlock()
 	// The kernel takes pages only for files that it has looked up.
@@ -163,7 +163,7 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 func (f *fill) unshown(tree snapshot.Tree, files []*snapshot.Entry) (names []string, tabled bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	l := f.shared[tree.Ref()]
+	l := f.shared[tree.Key()]
 	if l == nil || !l.tabled {
 		return nil, false
 	}
@@ -179,7 +179,7 @@ func (f *fill) unshown(tree snapshot.Tree, files []*snapshot.Entry) (names []str
 func (f *fill) claim(tree snapshot.Tree, files *[]*snapshot.Entry) (ids []uint64, blobs []snapshot.Blob) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	l := f.shared[tree.Ref()]
+	l := f.shared[tree.Key()]
 	if l == nil || !l.open() {
 		return nil, nil
 	}
