@@ -252,6 +252,120 @@ func (x *StartRequest) GetOrFilesOnly() bool {
 	return false
 }
 
+type PastLogsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One sandbox's, or else those of all that have the labels.
+	Sandbox       string            `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Limit         uint32            `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastLogsRequest) Reset() {
+	*x = PastLogsRequest{}
+	mi := &file_api_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastLogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastLogsRequest) ProtoMessage() {}
+
+func (x *PastLogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastLogsRequest.ProtoReflect.Descriptor instead.
+func (*PastLogsRequest) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PastLogsRequest) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *PastLogsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *PastLogsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type GraftRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its source is set.
+	Onto          *Graft   `protobuf:"bytes,1,opt,name=onto,proto3" json:"onto,omitempty"`
+	Grafts        []*Graft `protobuf:"bytes,2,rep,name=grafts,proto3" json:"grafts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GraftRequest) Reset() {
+	*x = GraftRequest{}
+	mi := &file_api_host_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GraftRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GraftRequest) ProtoMessage() {}
+
+func (x *GraftRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GraftRequest.ProtoReflect.Descriptor instead.
+func (*GraftRequest) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GraftRequest) GetOnto() *Graft {
+	if x != nil {
+		return x.Onto
+	}
+	return nil
+}
+
+func (x *GraftRequest) GetGrafts() []*Graft {
+	if x != nil {
+		return x.Grafts
+	}
+	return nil
+}
+
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -263,7 +377,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_api_host_proto_msgTypes[3]
+	mi := &file_api_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +389,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[3]
+	mi := &file_api_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +402,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{3}
+	return file_api_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchRequest) GetId() string {
@@ -317,7 +431,7 @@ type Eviction struct {
 
 func (x *Eviction) Reset() {
 	*x = Eviction{}
-	mi := &file_api_host_proto_msgTypes[4]
+	mi := &file_api_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +443,7 @@ func (x *Eviction) String() string {
 func (*Eviction) ProtoMessage() {}
 
 func (x *Eviction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[4]
+	mi := &file_api_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +456,7 @@ func (x *Eviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
 func (*Eviction) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{4}
+	return file_api_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Eviction) GetOnly() [][]byte {
@@ -397,7 +511,7 @@ type HostBatch struct {
 
 func (x *HostBatch) Reset() {
 	*x = HostBatch{}
-	mi := &file_api_host_proto_msgTypes[5]
+	mi := &file_api_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +523,7 @@ func (x *HostBatch) String() string {
 func (*HostBatch) ProtoMessage() {}
 
 func (x *HostBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[5]
+	mi := &file_api_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +536,7 @@ func (x *HostBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBatch.ProtoReflect.Descriptor instead.
 func (*HostBatch) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{5}
+	return file_api_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostBatch) GetIds() []string {
@@ -547,7 +661,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_api_host_proto_msgTypes[6]
+	mi := &file_api_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +673,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[6]
+	mi := &file_api_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +686,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{6}
+	return file_api_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Life) GetTtl() *durationpb.Duration {
@@ -598,7 +712,7 @@ type HostOutcomes struct {
 
 func (x *HostOutcomes) Reset() {
 	*x = HostOutcomes{}
-	mi := &file_api_host_proto_msgTypes[7]
+	mi := &file_api_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +724,7 @@ func (x *HostOutcomes) String() string {
 func (*HostOutcomes) ProtoMessage() {}
 
 func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[7]
+	mi := &file_api_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +737,7 @@ func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOutcomes.ProtoReflect.Descriptor instead.
 func (*HostOutcomes) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{7}
+	return file_api_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostOutcomes) GetOutcomes() []*Outcome {
@@ -654,7 +768,17 @@ const file_api_host_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1c\n" +
 	"\telsewhere\x18, \x01(\bR\telsewhere\x12\"\n" +
-	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\"2\n" +
+	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\"\xbe\x01\n" +
+	"\x0fPastLogsRequest\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12@\n" +
+	"\x06labels\x18\x02 \x03(\v2(.forkyard.v1.PastLogsRequest.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\fGraftRequest\x12&\n" +
+	"\x04onto\x18\x01 \x01(\v2\x12.forkyard.v1.GraftR\x04onto\x12*\n" +
+	"\x06grafts\x18\x02 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\"2\n" +
 	"\fFetchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
@@ -689,7 +813,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x8f\t\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x8c\n" +
+	"\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
 	"\x05Start\x12\x19.forkyard.v1.StartRequest\x1a\x19.forkyard.v1.HostOutcomes\x12;\n" +
@@ -705,7 +830,9 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06Update\x12\x1a.forkyard.v1.UpdateRequest\x1a\x1a.forkyard.v1.GuestResponse\x123\n" +
 	"\bGetUsage\x12\x13.forkyard.v1.Target\x1a\x12.forkyard.v1.Usage\x12:\n" +
 	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12?\n" +
-	"\vGetSavedLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x120\n" +
+	"\vGetSavedLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12C\n" +
+	"\fListPastLogs\x12\x1c.forkyard.v1.PastLogsRequest\x1a\x15.forkyard.v1.PastLogs\x126\n" +
+	"\x05Graft\x12\x19.forkyard.v1.GraftRequest\x1a\x12.forkyard.v1.Empty\x120\n" +
 	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x122\n" +
 	"\x05Evict\x12\x15.forkyard.v1.Eviction\x1a\x12.forkyard.v1.Empty\x123\n" +
 	"\x05Drain\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12D\n" +
@@ -723,92 +850,104 @@ func file_api_host_proto_rawDescGZIP() []byte {
 	return file_api_host_proto_rawDescData
 }
 
-var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_host_proto_goTypes = []any{
 	(*ReserveRequest)(nil),        // 0: forkyard.v1.ReserveRequest
 	(*ReserveResponse)(nil),       // 1: forkyard.v1.ReserveResponse
 	(*StartRequest)(nil),          // 2: forkyard.v1.StartRequest
-	(*FetchRequest)(nil),          // 3: forkyard.v1.FetchRequest
-	(*Eviction)(nil),              // 4: forkyard.v1.Eviction
-	(*HostBatch)(nil),             // 5: forkyard.v1.HostBatch
-	(*Life)(nil),                  // 6: forkyard.v1.Life
-	(*HostOutcomes)(nil),          // 7: forkyard.v1.HostOutcomes
-	nil,                           // 8: forkyard.v1.HostBatch.LivesEntry
-	nil,                           // 9: forkyard.v1.HostBatch.ServicesEntry
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*Outcome)(nil),               // 12: forkyard.v1.Outcome
-	(*Service)(nil),               // 13: forkyard.v1.Service
-	(*Empty)(nil),                 // 14: forkyard.v1.Empty
-	(*TakeSnapshotRequest)(nil),   // 15: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 16: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),         // 17: forkyard.v1.UpdateRequest
-	(*Target)(nil),                // 18: forkyard.v1.Target
-	(*GetRequest)(nil),            // 19: forkyard.v1.GetRequest
-	(*ImportImageRequest)(nil),    // 20: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),              // 21: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),         // 22: forkyard.v1.GuestResponse
-	(*Usage)(nil),                 // 23: forkyard.v1.Usage
-	(*CommandLog)(nil),            // 24: forkyard.v1.CommandLog
-	(*Load)(nil),                  // 25: forkyard.v1.Load
-	(*Image)(nil),                 // 26: forkyard.v1.Image
+	(*PastLogsRequest)(nil),       // 3: forkyard.v1.PastLogsRequest
+	(*GraftRequest)(nil),          // 4: forkyard.v1.GraftRequest
+	(*FetchRequest)(nil),          // 5: forkyard.v1.FetchRequest
+	(*Eviction)(nil),              // 6: forkyard.v1.Eviction
+	(*HostBatch)(nil),             // 7: forkyard.v1.HostBatch
+	(*Life)(nil),                  // 8: forkyard.v1.Life
+	(*HostOutcomes)(nil),          // 9: forkyard.v1.HostOutcomes
+	nil,                           // 10: forkyard.v1.PastLogsRequest.LabelsEntry
+	nil,                           // 11: forkyard.v1.HostBatch.LivesEntry
+	nil,                           // 12: forkyard.v1.HostBatch.ServicesEntry
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	(*Graft)(nil),                 // 14: forkyard.v1.Graft
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*Outcome)(nil),               // 16: forkyard.v1.Outcome
+	(*Service)(nil),               // 17: forkyard.v1.Service
+	(*Empty)(nil),                 // 18: forkyard.v1.Empty
+	(*TakeSnapshotRequest)(nil),   // 19: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 20: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),         // 21: forkyard.v1.UpdateRequest
+	(*Target)(nil),                // 22: forkyard.v1.Target
+	(*GetRequest)(nil),            // 23: forkyard.v1.GetRequest
+	(*ImportImageRequest)(nil),    // 24: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),              // 25: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),         // 26: forkyard.v1.GuestResponse
+	(*Usage)(nil),                 // 27: forkyard.v1.Usage
+	(*CommandLog)(nil),            // 28: forkyard.v1.CommandLog
+	(*PastLogs)(nil),              // 29: forkyard.v1.PastLogs
+	(*Load)(nil),                  // 30: forkyard.v1.Load
+	(*Image)(nil),                 // 31: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
-	10, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	10, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
-	10, // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	10, // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
-	8,  // 4: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
-	10, // 5: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
-	9,  // 6: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
-	10, // 7: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
-	11, // 8: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	12, // 9: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	6,  // 10: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	13, // 11: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
-	0,  // 12: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 13: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	5,  // 14: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	3,  // 15: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	5,  // 16: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	5,  // 17: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	5,  // 18: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	14, // 19: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	5,  // 20: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	15, // 21: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	16, // 22: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	17, // 23: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	18, // 24: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	19, // 25: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	19, // 26: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	14, // 27: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 28: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	14, // 29: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	20, // 30: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 31: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	7,  // 32: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	7,  // 33: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	14, // 34: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	7,  // 35: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	7,  // 36: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	5,  // 37: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	5,  // 38: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	7,  // 39: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	21, // 40: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	22, // 41: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	22, // 42: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	23, // 43: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	24, // 44: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	24, // 45: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	25, // 46: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	14, // 47: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 48: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	26, // 49: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	31, // [31:50] is the sub-list for method output_type
-	12, // [12:31] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
+	13, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
+	10, // 2: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
+	14, // 3: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
+	14, // 4: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
+	13, // 5: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	13, // 6: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	11, // 7: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
+	13, // 8: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
+	12, // 9: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
+	13, // 10: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	15, // 11: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	16, // 12: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	8,  // 13: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	17, // 14: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
+	0,  // 15: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 16: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	7,  // 17: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	5,  // 18: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	7,  // 19: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	7,  // 20: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	7,  // 21: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	18, // 22: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	7,  // 23: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	19, // 24: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	20, // 25: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	21, // 26: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	22, // 27: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	23, // 28: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	23, // 29: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	3,  // 30: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
+	4,  // 31: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
+	18, // 32: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	6,  // 33: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	18, // 34: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	24, // 35: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 36: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	9,  // 37: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	9,  // 38: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	18, // 39: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	9,  // 40: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	9,  // 41: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	7,  // 42: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	7,  // 43: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	9,  // 44: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	25, // 45: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	26, // 46: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	26, // 47: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	27, // 48: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	28, // 49: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	28, // 50: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	29, // 51: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
+	18, // 52: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
+	30, // 53: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	18, // 54: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	7,  // 55: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	31, // 56: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	36, // [36:57] is the sub-list for method output_type
+	15, // [15:36] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }
@@ -823,7 +962,7 @@ func file_api_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_host_proto_rawDesc), len(file_api_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -95,6 +95,7 @@ func startFlags(cmd *cobra.Command) func() client.Options {
 	// Off by default: Spec.save_every in api/yard.proto says why.
 	saveEvery := flags.Duration("save-every", 0, "save it between calls once it has changed and its last save is this old")
 	placementFlags(cmd, &o)
+	graftFlags(cmd, &o.Grafts)
 	return func() client.Options {
 		if flags.Changed("save-every") {
 			spec.SaveEvery = durationpb.New(*saveEvery)

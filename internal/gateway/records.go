@@ -83,7 +83,10 @@ func listPage[R any](
 
 // Update implements Yard. It leaves a paused sandbox paused. Only a change of network needs the host, and waits for its saves.
 func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sandbox, error) {
-	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network)); err != nil {
+	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network), checkLabels(req.Labels)); err != nil {
+		return nil, err
+	}
+	if err := g.needsLevelTwo("a change of labels"); err != nil && len(req.Labels)+len(req.RemoveLabels) > 0 {
 		return nil, err
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey()) // or a try that was given up could land over a later update

@@ -34,6 +34,8 @@ type box struct {
 	live atomic.Pointer[instance]
 	// record is the latest that this host has seen, or nil. Guarded by lock.
 	record *ledger.Sandbox
+	// leftLog is guarded by lock too.
+	leftLog *leftLog
 }
 
 // An instance is one run of a sandbox, from its start to its end on this host.
@@ -74,6 +76,7 @@ func (h *Host) unlock(boxes ...*box) {
 		if b.live.Load() == nil {
 			b.record = nil // only a running sandbox's record can be trusted to stay ours
 		}
+		h.shelveLogLocked(b)
 		<-b.lock
 		h.leaveBox(b)
 	}
@@ -279,6 +282,7 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 // longer says that it runs here, before unlocking b.
 func (h *Host) endLocked(b *box) {
 	if in := b.live.Swap(nil); in != nil {
+		b.leftLog = in.leaveLog(b.record)
 		in.Destroy()
 		h.saves.Forget(b.id)
 		h.governor.Remove(in.Sandbox)

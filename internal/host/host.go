@@ -35,6 +35,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/host/governor"
+	"github.com/forkyard/forkyard/internal/host/pastlogs"
 	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -83,6 +84,7 @@ type Host struct {
 	governor Governor
 	lenders  *snapshot.Lenders
 	saves    *save.Pipeline
+	pastLogs *pastlogs.Shelf
 
 	// life ends with the incarnation.
 	life context.Context
@@ -145,6 +147,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
 	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
+	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"))
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
 	h.disk = health.NewDisk(config.Dir)
@@ -178,6 +181,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.displace()
 	go h.guardStorage()
 	go h.noteOutages()
+	go h.pastLogs.Run(h.life)
 	go h.keepWitnesses()
 	go h.inherit()                     // only now, so that whoever hears of a loss finds this host to resume on
 	if blob.Replicated(config.Store) { // a directory is as near as the cache

@@ -366,6 +366,7 @@ func (h *Host) deleteLocked(boxes []*box) (again []*box, err error) {
 	for i, err := range h.commitEach(commits) {
 		switch {
 		case err == nil:
+			ours[i].leftLog.noteDestroyed(ours[i].record)
 			ours[i].record = nil
 		case errors.Is(err, ledger.ErrConflict):
 			again = append(again, ours[i])

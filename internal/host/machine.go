@@ -117,6 +117,7 @@ type Commands interface {
 	HasStarted(key string) bool
 	Input(context.Context, *api.InputRequest) error
 	ListCommands(context.Context) ([]*api.CommandInfo, error)
+	ListEnded() []*api.CommandInfo
 	Log() (*api.CommandLog, error)
 	Resize(context.Context, *api.ResizeRequest) error
 	Signal(context.Context, *api.SignalRequest) error

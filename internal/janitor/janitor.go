@@ -153,6 +153,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
+	every("runs", expiryInterval, 0, j.ifFirst(j.tendRuns()))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.chore(&j.forgetting, (&history{ledger: j.ledger}).checkedStep))
 	every("sweeping terms", historyInterval, 0, j.ifFirst(j.sweepTerms()))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -232,8 +231,10 @@ func (c *Commit) checkSandbox(ch *change, s *Sandbox) error {
 	moves := s.Incarnation != was.Incarnation
 	foreign := !was.Paused() && was.Incarnation != by
 	switch {
-	case !maps.Equal(s.Labels, was.Labels):
-		return invalid("%v: labels cannot change", s)
+	case !s.labelsAreIndexed(was):
+		return invalid("%v: labels change only by an update", s)
+	case len(s.Labels) > max(len(was.Labels), MaxLabels/2): // a snapshot may add as many
+		return invalid("%v can have at most %d labels", s, MaxLabels/2)
 	case s.Epoch < was.Epoch || s.Generation < was.Generation:
 		return invalid("%v: epoch and generation cannot fall", s)
 	case was.Destroyed && (!s.Destroyed || moves), s.Destroyed && s.Paused():

@@ -262,7 +262,7 @@ func (l *Ledger) nextRanges(ctx context.Context, index, after string, want, perK
 	// "~" sorts after every child's number.
 	families := kv.Prefix(index).First(kv.MaxOps - 1)
 	if families.Key = index + Family(after); after == Family(after)+"~" {
-		families = families.After(families.Key)
+		families = families.After(index + after)
 	}
 	reply, err := l.readOne(ctx, families)
 	if err != nil {
@@ -270,15 +270,19 @@ func (l *Ledger) nextRanges(ctx context.Context, index, after string, want, perK
 	}
 	// Families shrink, so read a few more than could fill the page.
 	room := uint64(want + want/8 + 2*GroupSize)
+	taken := 0
 	for _, p := range reply.Pairs {
-		family := suffix(p.Key, index, 0)
+		family := Family(suffix(p.Key, index, 0))
+		if taken++; end == family+"~" {
+			continue
+		}
 		ops, end = append(ops, kv.Prefix(sandboxPrefix+family).After(sandboxPrefix+after).First(want+GroupSize)), family+"~"
 		size, _ := binary.Uvarint(p.Value)
 		if room -= min(room, size); room == 0 {
 			break
 		}
 	}
-	if len(ops) == reply.Count {
+	if taken == reply.Count {
 		end = ""
 	}
 	return ops, end, nil

@@ -38,8 +38,9 @@ type Record interface {
 type Sandbox struct {
 	ID   string
 	Spec *api.Spec
-	// Labels never change.
-	Labels map[string]string
+	// Only Update changes Labels. ownLabels names those that it has set.
+	Labels    map[string]string
+	ownLabels []string
 	// Parent is the snapshot that it was forked from, and Line the one that it
 	// last took, was forked from or was rolled back to.
 	Parent, Line string
@@ -149,6 +150,7 @@ func (s *Sandbox) life() time.Duration {
 }
 
 func (s *Sandbox) indexKeys() (keys []string) {
+	keys = s.ownLabelKeys()
 	if !s.Paused() {
 		keys = append(keys, ownerPrefix+string(s.Incarnation)+s.indexedAs())
 	}
@@ -296,6 +298,9 @@ func (s *Sandbox) Update(req *api.UpdateRequest) {
 	if req.Ttl != nil {
 		s.TTL = req.Ttl.AsDuration()
 		s.RestartTTL()
+	}
+	if len(req.Labels)+len(req.RemoveLabels) > 0 {
+		s.relabel(req.Labels, req.RemoveLabels)
 	}
 	if req.Network != nil {
 		s.Spec = proto.CloneOf(s.Spec)

@@ -52,7 +52,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	}
 	gauge := newGauge(shown.MemoryBytes)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		Shown: shown, Live: l.liveFiles(gauge), InitStreams: s.level >= level.Two,
+		ID: s.id, Shown: shown, Live: l.liveFiles(gauge), InitStreams: s.level >= level.Two,
 		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: s.commands.HearExits(),
 		MemoryBytes: s.Resources.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/hostend"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -88,7 +89,7 @@ func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession
 	for c.running() && t.waitLocked(patient) == nil {
 	}
 	if c.running() && t.Life.Err() == nil {
-		t.beginEndingLocked(c, unix.WaitStatus(unix.SIGKILL))
+		t.beginEndingLocked(c, unix.WaitStatus(unix.SIGKILL), jail.Usage{})
 	}
 	return nil
 }
@@ -143,10 +144,10 @@ func inputEvents(thread int, except uint64) int16 {
 	return hostend.Poll(fd, unix.POLLIN)
 }
 
-func (t *Table) beginEndingLocked(c *command, status unix.WaitStatus) {
+func (t *Table) beginEndingLocked(c *command, status unix.WaitStatus, used jail.Usage) {
 	c.stopTimer()
 	c.EndedNs, c.lastHeard = t.now(), t.usedLocked(c)
-	c.Ending = &Ending{Status: uint32(status), UsedNs: int64(c.lastHeard)}
+	c.Ending = &Ending{Status: uint32(status), UsedNs: int64(c.lastHeard), CpuUs: uint64((used.CPU + c.earlierCPU).Microseconds()), PeakMemory: used.PeakMemory}
 	if !t.endIfOverLocked(c) {
 		t.watchEndingLocked(c)
 	}
@@ -301,8 +302,10 @@ func (c *command) flowing() bool {
 // endLocked gives an ending command its result. The table is not held.
 func (t *Table) endLocked(c *command) {
 	status := unix.WaitStatus(c.Ending.Status)
-	c.Ending = nil
 	c.Exit = &api.Exit{Code: int32(status.ExitStatus()), Timing: &api.Timing{RunUs: (c.EndedNs - c.StartedNs) / 1000}}
+	c.Exit.CpuUs, c.Exit.PeakMemory, c.Ending = c.Ending.CpuUs, c.Ending.PeakMemory, nil
+	c.outputs[0].release()
+	c.outputs[1].release()
 	if status.Signaled() {
 		c.Exit.Signal = int32(status.Signal())
 		c.Exit.Code = 128 + c.Exit.Signal

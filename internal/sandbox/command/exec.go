@@ -51,6 +51,9 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 		if c == nil || !c.Keyed {
 			return resultForgotten(id)
 		}
+		if err := c.checkRequest(req); err != nil {
+			return err
+		}
 		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, owner: true}
 		if req.Background {
 			return send(t.started(c, r))

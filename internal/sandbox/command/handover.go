@@ -194,7 +194,9 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	t.mu.Lock()
 	t.run, t.forks = r, t.host.countForks(r.Jail)
 	for _, c := range t.list {
-		c.oomKills = 0
+		if c.oomKills = 0; c.running() {
+			c.earlierCPU = r.Processes.CPUBeforeRestore(int32(c.Info.Pid))
+		}
 		if c.input = streams[c.Stdin.Stream]; c.input == nil {
 			t.closeInputLocked(c)
 		}

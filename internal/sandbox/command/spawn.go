@@ -30,7 +30,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 		}
 		t.logFailedStart(entry, err)
 	}()
-	if err := t.checkRoom(); err != nil {
+	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep)); err != nil {
 		return err
 	}
 	t.Sandbox.ReviewStandstill()
@@ -50,8 +50,8 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	c := t.newCommand(&CommandState{
 		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
 		Entry: entry, Keyed: true, Background: req.Background, Followed: !req.Background, Awaited: true,
-		MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput),
-		Stdout:    &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
+		MaxOutput: maxOutputOf(req), Keep: req.Keep, Request: requestHash(req),
+		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
 	t.mu.Lock()
 	c.oomKills, c.refusedForks = t.kills(), t.forks.refused
@@ -160,6 +160,10 @@ func (t *Table) programFor(req *api.ExecRequest) (jail.Command, error) {
 		program.Argv = keepingPath(req.Argv, env["PATH"])
 	}
 	switch {
+	case req.Shell != "" && req.Script == "":
+		return jail.Command{}, api.Errorf(api.Invalid, "a shell runs a script, and no argv")
+	case req.Shell != "":
+		program.Paths, program.Argv = shells, shellArguments(inShell(req.Shell, u.UID, req.Script))
 	case req.Script != "":
 		program.Paths, program.Argv = shells, shellArguments(req.Script)
 	case !strings.Contains(req.Argv[0], "/"):

@@ -176,13 +176,16 @@ func (t *Table) read(c *command, o *output, file *os.File) (more, flooding bool)
 		t.noteLateLocked(c, o, max(n, 0))
 	}
 	outruns := len(c.readers) > 0 && c.unsent(o) > window
-	return !o.atEOF, n > 0 && (c.Exit != nil || outruns || o.end() > floodAfter && t.host.slowFloods.Load())
+	return !o.atEOF, n > 0 && (c.Exit != nil || outruns || o.written() > floodAfter && t.host.slowFloods.Load())
 }
 
 func (t *Table) keepLocked(c *command, o *output, data []byte) {
-	if room := c.MaxOutput - min(c.MaxOutput, c.Stdout.end()+c.Stderr.end()); uint64(len(data)) > room {
+	if room := c.MaxOutput - min(c.MaxOutput, c.Stdout.written()+c.Stderr.written()); uint64(len(data)) > room {
 		t.condemnLocked(c, api.LimitExceeded, fmt.Sprintf("the command was killed for writing more than %d bytes of output", c.MaxOutput))
 		data = data[:room]
+	}
+	if data = o.withhold(c.Keep, data); len(data) == 0 {
+		return
 	}
 	o.kept.Append(data)
 	o.keepTail(data)

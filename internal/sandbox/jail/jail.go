@@ -21,6 +21,9 @@ import (
 // Hostname is what every jail calls itself.
 const Hostname = "sandbox"
 
+// IDFile leads to the jail's NIS domain name, which costs a start no mount and no file. A process that was forked reads its new id there.
+const IDFile = "/sys/forkyard/id"
+
 // teardownTimeout bounds the wait for killed processes. One that waits for
 // FUSE outlives SIGKILL until it is answered.
 var teardownTimeout = 30 * time.Second
@@ -50,6 +53,8 @@ func (c Clocks) Sub(d Clocks) Clocks {
 
 // Options describe one jail. A limit of zero is none.
 type Options struct {
+	// ID is what programs read in IDFile.
+	ID string
 	// Root is a detached mount whose ids are the jail's own, from zero.
 	// Start idmaps and attaches it; the caller closes the descriptor.
 	Root int
@@ -69,7 +74,7 @@ type Options struct {
 
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
-	OnExit func(pid int, status unix.WaitStatus)
+	OnExit OnExit
 }
 
 // A Jail is a set of namespaces and a cgroup, with an init to keep them.
@@ -144,6 +149,7 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	}
 	j.shown = shown
 	t := j.factory.newTable()
+	t.privileged("set the id", unix.SYS_SETDOMAINNAME, opts.ID, len(opts.ID))
 	t.showMachine(shown)
 	disk := t.pass(opts.Root)
 	for path, source := range opts.Live {
