@@ -21,9 +21,11 @@ from .errors import (
 )
 from .ports import AsyncForward
 from .prefetch import AsyncPrefetch
+from .run import AsyncRun
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot
 from .services import Service
-from .sync import Client, Command, Forward, Group, Prefetch, Sandbox, Snapshot
+from .shell import AsyncShell
+from .sync import Client, Command, Forward, Group, Prefetch, Run, Sandbox, Shell, Snapshot
 from .types import (
     Change,
     Collected,
@@ -55,7 +57,9 @@ __all__ = [
     "AsyncForward",
     "AsyncGroup",
     "AsyncPrefetch",
+    "AsyncRun",
     "AsyncSandbox",
+    "AsyncShell",
     "AsyncSnapshot",
     "Change",
     "Client",
@@ -86,11 +90,13 @@ __all__ = [
     "Prefetch",
     "Refused",
     "Result",
+    "Run",
     "Sandbox",
     "SandboxInfo",
     "SandboxLost",
     "Saved",
     "Service",
+    "Shell",
     "Snapshot",
     "SnapshotInfo",
     "Spec",

@@ -24,7 +24,7 @@ class Follower:
 
     def __init__(self, command: AsyncCommand, method: str, request: Message) -> None:
         self._command, self._method, self._transport = command, f"Guest/{method}", command._sandbox._transport
-        self._target = command._sandbox._target(command.id if method == "Exec" else "")
+        self._target = command._sandbox._target(command.id if method == "Exec" else None)
         self._target["generation"] = command._generation or self._target["generation"]
         self._request = dict(request, target=self._target)
         self._attempts, self._repeated = self._transport.attempts(), False
@@ -101,6 +101,8 @@ class Follower:
         if self._transport.delays and command.pid is None:
             self._transport.delays.waited_since(command._made + int(started.get("stalled", {}).get("ownUs", 0)) / 1e6)
         command.pid = started.get("pid", 0)
+        if command._started:
+            command._started.set()
         for stream in STREAMS:
             if (begins := int(started.get(f"{stream}Offset", 0))) > self._offsets[stream]:
                 self._offsets[stream] = begins

@@ -223,6 +223,10 @@ class Transport:
     def attempts(self) -> Attempts:
         return Attempts(self.settings.patience, self.delays)
 
+    def _credentials(self) -> tuple[Settings, str]:
+        """Returns what another transport to the same cluster is made of."""
+        return self.settings, self.api_key
+
     async def call(self, method: str, request: Message, *, slow: float = 0, undo: str = "") -> Message:
         """Makes a unary call. It may be silent for `slow` seconds more than others.
 

@@ -128,6 +128,9 @@ def result(exit: Message, stdout: bytes, stderr: bytes) -> Result:
         oom_kills=exit.get("oomKills", 0),
         hint=exit.get("hint", ""),
         output_cut=exit.get("outputCut", False),
+        seconds=int(exit.get("timing", {}).get("runUs", 0)) / 1e6,
+        cpu_seconds=int(exit.get("cpuUs", 0)) / 1e6,
+        peak_memory=int(exit.get("peakMemory", 0)),
     )
 
 

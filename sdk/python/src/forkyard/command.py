@@ -7,15 +7,16 @@ import codecs
 import signal
 import time
 import warnings
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
 
-from . import _wire
+from . import _input, _wire
 from ._follower import STREAMS, Follower
+from ._keys import derived_key
 from ._transport import warn_if_untried
 from ._wire import Message
-from .errors import ForkyardError
+from .errors import ForkyardError, Invalid, SandboxLost, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
@@ -50,6 +51,8 @@ class AsyncCommand:
         # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
         self._generation = 0
         self._made = time.monotonic()
+        # Set once it has started, if somebody waits for that.
+        self._started: asyncio.Event | None = None
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"
@@ -69,6 +72,10 @@ class AsyncCommand:
 
     async def send(self, data: bytes | str = b"", *, close: bool = False) -> None:
         """Writes to its terminal, or to the stdin that `keep_stdin` left open, and then closes that if asked."""
+        data, pieces = _input.split(data)
+        if pieces:
+            async for piece in pieces:
+                await self.send(piece)
         await self._sandbox._call("Guest/Input", command=self.id, data=_wire.encode(data), close=close)
 
     async def kill(self, signal: int = signal.SIGKILL) -> None:
@@ -78,6 +85,46 @@ class AsyncCommand:
     async def resize(self, rows: int, cols: int) -> None:
         """Sets the size of its terminal."""
         await self._sandbox._call("Guest/Resize", command=self.id, window={"rows": rows, "cols": cols})
+
+    async def _feed(self, pieces: AsyncIterator[bytes], close: bool = True) -> None:
+        """Sends its input until it takes no more."""
+        if self._started:
+            await self._started.wait()
+        offset, piece = 0, None
+        while piece != b"":
+            piece = await anext(pieces, b"")
+            fields = {"command": self.id, "data": _wire.encode(piece), "close": close and not piece}
+            try:  # A trainer that repeats the command with its key must repeat none of its input.
+                await self._sandbox._call("Guest/Input", 0, derived_key(self.id, offset), **fields)
+            except Invalid:  # it has ended, or closed its input
+                return
+            offset += len(piece)
+
+    async def _kill_unless(self, fed: Awaitable[None]) -> None:
+        """A command must not take part of its input for all of it, nor wait for the rest for ever."""
+        try:
+            await fed
+        except (Unavailable, SandboxLost):
+            raise
+        except Exception:
+            await self.kill()
+            raise
+
+    async def _finish_fed(
+        self, request: Message, pieces: AsyncIterator[bytes], on_stdout: OnText | None, on_stderr: OnText | None
+    ) -> Result:
+        self._started = asyncio.Event()
+        feeding = asyncio.ensure_future(self._feed(pieces))
+        ending = asyncio.ensure_future(self._finish("Exec", request | {"keepStdin": True}, on_stdout, on_stderr))
+        try:
+            await asyncio.wait([feeding, ending], return_when=asyncio.FIRST_COMPLETED)
+            if not ending.done():
+                await self._kill_unless(feeding)
+            return await ending
+        finally:
+            feeding.cancel()
+            ending.cancel()
+            await asyncio.gather(feeding, ending, return_exceptions=True)
 
     async def _finish(
         self, method: str, request: Message, on_stdout: OnText | None, on_stderr: OnText | None

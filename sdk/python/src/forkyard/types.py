@@ -238,6 +238,12 @@ class Result:
     hint: str = ""
     #: A filter that it left running, such as `tee` or `sort`, still had its output open: more may have been to come.
     output_cut: bool = False
+    #: How long it ran, on its sandbox's clock, which stands still in a pause.
+    seconds: float = field(default=0.0, compare=False)
+    #: That of its first process, and of all that were waited for.
+    cpu_seconds: float = field(default=0.0, compare=False)
+    #: The largest resident set among those, in bytes, since its sandbox was last restored.
+    peak_memory: int = field(default=0, compare=False)
 
     @property
     def stalled(self) -> float:
