@@ -8,6 +8,7 @@ SHELL := bash
 TOOLS := $(CURDIR)/.cache/bin
 VENV := $(CURDIR)/.cache/venv
 HARBOR_VENV := $(CURDIR)/.cache/frameworks/pinned-harbor
+VERIFIERS_VENV := $(CURDIR)/.cache/frameworks/pinned-verifiers
 E2B_JS := sdk/python/tests/e2b_js
 export PATH := $(TOOLS):$(PATH)
 
@@ -148,6 +149,7 @@ lint: linter venv
 lint-providers:
 	scripts/test-frameworks.sh pinned install
 	cd sdk/python && $(HARBOR_VENV)/bin/mypy --cache-dir $(HARBOR_VENV)/mypy src/forkyard/{harbor,inspect}.py
+	cd sdk/python && $(VERIFIERS_VENV)/bin/mypy --cache-dir $(VERIFIERS_VENV)/mypy src/forkyard/verifiers.py
 
 generate:
 	@scripts/install.sh go $(TOOLS) $(GENERATORS)

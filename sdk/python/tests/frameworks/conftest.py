@@ -31,6 +31,9 @@ def model():
             def do_POST(self):
                 messages = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["messages"]
                 reply = {"role": "assistant", "content": script(sum(m["role"] == "assistant" for m in messages))}
+                if isinstance(reply["content"], dict):  # the arguments of a call to the tool `bash`
+                    call = {"name": "bash", "arguments": json.dumps(reply["content"])}
+                    reply |= {"content": None, "tool_calls": [{"id": "1", "type": "function", "function": call}]}
                 answer = {
                     **{"id": "scripted", "object": "chat.completion", "created": 0, "model": "scripted"},
                     "usage": {"prompt_tokens": 1, "completion_tokens": 1, "total_tokens": 2},
