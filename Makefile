@@ -184,9 +184,11 @@ $(VENV)/wheels/ready: $(VENV)/ready
 	$(VENV)/bin/pip download -q --disable-pip-version-check --only-binary=:all: --python-version "$$(/usr/bin/python3 -V | cut -d' ' -f2)" -d $(@D) openai==3.80.0
 	touch $@
 
-# Debian 12's Node is too old for the E2B SDK, so there npm installs a newer one beside it.
+# Where Node is too old for the E2B SDK, conda-forge's is installed beside it.
 $(E2B_JS)/node_modules: $(E2B_JS)/package.json
 	@command -v npm >/dev/null || scripts/install.sh debian nodejs npm
-	cd $(E2B_JS) && npm install --silent --no-package-lock --no-audit --no-fund --no-save \
-		$$(node -p 'parseInt(process.versions.node) < 20 ? "node@20.20.2" : ""')
+	cd $(E2B_JS) && npm install --silent --no-package-lock --no-audit --no-fund --no-save
+	node -e 'process.exit(+(parseFloat(process.versions.node) < 22.19))' || { rm -rf $@/.node && mkdir -p $@/.bin && \
+		micromamba create -y -q -r $(CURDIR)/.cache/node-packages -p $(CURDIR)/$@/.node --override-channels -c conda-forge nodejs=22.21.1 && \
+		ln -sf ../.node/bin/node $@/.bin/node; }
 	touch $@
