@@ -175,7 +175,7 @@ test-deps:
 	@scripts/install.sh debian $(TEST_PACKAGES)
 
 $(VENV)/ready: sdk/python/pyproject.toml | test-deps
-	python3 -m venv $(VENV)
+	python3 -m venv --clear $(VENV)
 	$(VENV)/bin/pip install -q --disable-pip-version-check -e './sdk/python[test]'
 	touch $@
 

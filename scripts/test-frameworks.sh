@@ -27,7 +27,7 @@ install() {
 		[[ $venv/ready -nt $list.lock && $venv/ready -nt tests/frameworks/wheels.lock && $venv/ready -nt pyproject.toml ]] && return
 		versions=(-c "$list.lock")
 	fi
-	"$python" -m venv "$venv"
+	"$python" -m venv --clear "$venv"
 	"$venv/bin/pip" install -q --disable-pip-version-check --no-compile "${versions[@]}" -r "$list.txt" -e . pytest pytest-asyncio pytest-timeout
 	[[ $1 != verifiers ]] || fetch_wheels "$venv"
 	touch "$venv/ready"
