@@ -10,7 +10,7 @@ is "$(forkyard exec $box --json -- true | json 'j["peak_memory"] > 0 and j["cpu_
 
 rollout=$(forkyard snapshot $box)
 grader=$(forkyard fork $task --files /repo=$rollout --mount /all=$rollout --mount /part=$rollout:/repo)
-is "$(forkyard exec $grader -- cat /repo/a /all/repo/a /part/a /sys/forkyard/id | xargs)" "fix fix fix $grader"
+is "$(forkyard exec $grader -- cat /repo/a /all/repo/a /part/a /proc/sys/kernel/domainname | xargs)" "fix fix fix $grader"
 
 forkyard update $box --label reward=none
 forkyard rm --label script=trainer --snapshots

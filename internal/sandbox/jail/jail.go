@@ -21,9 +21,6 @@ import (
 // Hostname is what every jail calls itself.
 const Hostname = "sandbox"
 
-// IDFile leads to the jail's NIS domain name, which costs a start no mount and no file. A process that was forked reads its new id there.
-const IDFile = "/sys/forkyard/id"
-
 // teardownTimeout bounds the wait for killed processes. One that waits for
 // FUSE outlives SIGKILL until it is answered.
 var teardownTimeout = 30 * time.Second
@@ -53,7 +50,7 @@ func (c Clocks) Sub(d Clocks) Clocks {
 
 // Options describe one jail. A limit of zero is none.
 type Options struct {
-	// ID is what programs read in IDFile.
+	// ID becomes its NIS domain name, which costs a start no mount and no file. A process that was forked reads its new id there.
 	ID string
 	// Root is a detached mount whose ids are the jail's own, from zero.
 	// Start idmaps and attaches it; the caller closes the descriptor.

@@ -107,13 +107,12 @@ func fillTemplate(root string) error {
 		errs = append(errs, os.WriteFile(root+"dev/"+name, nil, 0o444))
 	}
 	shared := root + sharedDir
-	for _, dir := range []string{"sys/class/power_supply", "sys/fs/cgroup", filepath.Dir(IDFile), cpuDir, "empty", initStreamsDir} {
+	for _, dir := range []string{"sys/class/power_supply", "sys/fs/cgroup", cpuDir, "empty", initStreamsDir} {
 		errs = append(errs, os.MkdirAll(shared+dir, 0o755))
 	}
 	for _, stream := range []string{"/0", "/1", "/2"} {
 		errs = append(errs, os.Symlink("/dev/null", shared+initStreamsDir+stream))
 	}
-	errs = append(errs, os.Symlink("/proc/sys/kernel/domainname", shared+IDFile))
 	for _, pattern := range sysFiles {
 		paths, _ := filepath.Glob(pattern) // the patterns are valid
 		for _, path := range paths {

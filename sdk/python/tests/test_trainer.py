@@ -96,7 +96,7 @@ async def test_input_is_streamed(box):
 
 
 async def test_a_running_program_sees_that_it_was_forked(box):
-    watcher = await box.start(f"read was </sys/forkyard/id; {WAIT}; read now </sys/forkyard/id; echo $was $now")
+    watcher = await box.start(f"was=$(domainname); {WAIT}; read now </proc/sys/kernel/domainname; echo $was $now")
     await box.exec(BEGUN)
     for child in await (await box.snapshot()).fork(2):
         await child.write("/go", "")
@@ -128,7 +128,7 @@ async def test_a_log_outlives_its_rollout(yard, box, labels):
     stale = moved.host
     await moved.resume(host=next(host.name for host in (await yard.status(quick=True)).hosts if host.name != stale))
     for child in live, moved, paused:
-        await child.exec("cat /sys/forkyard/id")
+        await child.exec("cat /proc/sys/kernel/domainname")
     await live.update(labels={"reward": "0"})
     await paused.pause()
     await yard.destroy(labels=labels)

@@ -42,7 +42,7 @@ def test_page(cluster, run_page, model):
 
 
 async def test_a_checkpoint_goes_on_in_a_fork(model):
-    wait = "echo 'world!' >>hello.txt; id=$(cat /sys/forkyard/id); touch /began; while grep -q $id /sys/forkyard/id"
+    wait = "echo 'world!' >>hello.txt; id=$(domainname); touch /began; while [ $id = $(domainname) ]"
     replies = [{"command": f"{wait}; do sleep 0.1; done"}, "Done."]
     async with EXAMPLE["server_at"](TRAINER) as server, AsyncClient() as yard:
         agent = vf.Agent(EXAMPLE["agent_config"](model(replies.__getitem__), checkpoint={}), interception=server)
