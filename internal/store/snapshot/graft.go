@@ -69,7 +69,7 @@ func Find(ctx context.Context, r Reader, t Tree, path string) (*Entry, error) {
 		return &top, nil
 	}
 	e, err := Lookup(ctx, r, t, path)
-	if err == fs.ErrNotExist { //nolint:errorlint // one that wraps it is about a pack
+	if err == fs.ErrNotExist { // one that wraps it is about a pack
 		return nil, nil
 	}
 	return &e, err
