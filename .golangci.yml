@@ -227,6 +227,7 @@ linters:
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/cgroup
+            - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/sandbox/files
             - github.com/forkyard/forkyard/internal/sandbox/hostend
             - github.com/forkyard/forkyard/internal/sandbox/jail
