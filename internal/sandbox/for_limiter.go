@@ -8,6 +8,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 func (rs *Resources) memoryLimit() memlimit.Limit {
@@ -17,6 +18,7 @@ func (rs *Resources) memoryLimit() memlimit.Limit {
 
 func (l *launcher) newLimiter(r *run) *memlimit.Limiter {
 	s := l.sandbox
+	r.memory.BeforeStop(func() func() { return s.stalls.Begin(stall.Pause, "its sandbox's memory is being brought back") })
 	return memlimit.New(memlimit.Run{
 		ID: s.id, Sandbox: forLimiter{s, r}, Limit: s.Resources.memoryLimit(),
 		Jail: r.jail, Processes: r.processes, Memory: r.memory, OOM: r.kills, CPUMicros: r.jail.Cgroup().CPUMicros,

@@ -138,6 +138,7 @@ func (s *Space) fork(fd int) {
 	s.seenMu.Unlock()
 	child.charge(int64(len(child.seen)) * windowCost)
 	g.start(child, t)
+	s.noteChild(child)
 }
 
 func (s *Space) tableForChild(keeps func(addr uint64) bool) table {

@@ -39,6 +39,7 @@ type Group struct {
 	// sources is replaced, never changed.
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
+	beforeStop      func() (done func())
 	stop            func(context.Context, func())
 	feeding         atomic.Bool
 
