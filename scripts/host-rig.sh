@@ -11,7 +11,7 @@
 # A run prints one line of JSON, and adds it to $WORK/runs.jsonl. WORK decides which disk is used.
 # BINARY is another build to measure, with this checkout's driver. CORES (the first 8) is a list for taskset.
 # TASKS (12), INTERVAL (4s between groups), MEMORY (4608MiB a host), CEILING (24G for everything) and LIMIT (480 seconds) change the size.
-# STORE (directory) is as for performance.sh, and SAMPLES (0) adds probes.
+# STORE (directory) is as for performance.sh, SAMPLES (0) adds probes, and FASTER (1) divides all thinking.
 set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 performance=$repo/scripts/performance.sh
@@ -75,7 +75,7 @@ run() {
 	WORK=$out MEMORY=${MEMORY:-4608MiB} HOST_CACHE=${HOST_CACHE:-2GiB} taskset -c "$cores" python3 -B "$repo/scripts/host_rig.py" \
 		--out "$out" --log "$out/rig/$store-weight-$tasks-$seed.log" --cap-mib "$cap" --record "$WORK/runs.jsonl" \
 		--blkio "${groups[blkio]}" --cpuacct "${groups[cpuacct]}" --memory "${groups[memory]}" --join "${groups[@]}" -- \
-		"$performance" run rig "$store" weight "$tasks" "$seed" --samples "${SAMPLES:-0}" --interval "${INTERVAL:-4s}" --hurry --verbose &
+		"$performance" run rig "$store" weight "$tasks" "$seed" --samples "${SAMPLES:-0}" --interval "${INTERVAL:-4s}" --faster "${FASTER:-1}" --hurry --verbose &
 	wait $!
 }
 
