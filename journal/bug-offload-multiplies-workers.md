@@ -1,8 +1,8 @@
 # After an offload, workers that only read were killed
 
-**Ids.** MEM-7, HO-7. The time that such workers lose is still scored. **Found by** the review of 20b9ba7.
+**Ids.** MEM-7, HO-7. **Found by** the review of 20b9ba7.
 
-**Status.** The workers are still slow, but their timeout is now `Interrupted` ([the meter](one-meter.md)).
+**Status.** A pool's workers share their memory again (the last section). Others are still slow, and their timeout is `Interrupted` ([the meter](one-meter.md)).
 
 **How it showed.** 15 workers shared 150 MiB under a limit of 512, on a host of 2 GiB. They were offloaded, all read, and one was killed as if by its own fault.
 
@@ -33,3 +33,19 @@ No fix has been tried. `test_workers_that_read_offloaded_memory_again_and_again_
 That form is now `test_workers_that_are_forked_after_an_offload_can_sleep`, marked with this bug. CI's form keeps the workers alive for as long with no timer, and still allows no loss, kill or interruption.
 **A review of that change found it less strict, and did not approve it:** CI no longer asks that such workers can sleep. The system has not been fixed. Once the drops are quick or needless, the mark must come off.
 With twelve runs at once, on two cores each, it failed in 2 of 4 on b26c0424 and in 7 of 8 on 267fad7f. So it may have grown worse.
+
+## Sharing again
+We had taken the 1.4 s for a few slow drops. Timing them showed seven of 0.2 s, of which 0.11 was the kernel freeing pages. Reading less ahead might have halved their number, but a busy machine would have undone that.
+
+So the copies are now avoided (`pager/workers.go`). When a process has a second living child that has not called `exec`, the sandbox is stopped, and the parent is given back up to 256 MiB, for at most a second.
+Later children inherit those pages. That happens once for each offload, only for 16 MiB or more, and stops deadlines as an offload does.
+
+| Rejected | Why |
+|---|---|
+| Trapping `clone` | Every fork would pay, and the filters of saved sandboxes do not have it. |
+| Installing pages while the fork's event waits | The kernel refuses them. |
+| Acting at the first fork | A large process that forks only to `exec` would read its whole heap back. |
+
+Eight readers of 64 MiB now take 264 MiB with their parent, in place of nine copies. The third child is already on its way when the stop comes.
+The test that sleeps failed just before the change, and has lost its mark: it passed in three runs at once that shared two cores.
+Three tests need copies that do not fit. Their readers are now grandchildren, which still get one each; the sizes and limits are as they were.
