@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -197,9 +198,9 @@ func (f *fill) claim(tree snapshot.Tree, files *[]*snapshot.Entry) (ids []uint64
 func (f *fill) warmBlobs(ctx context.Context, ids []uint64, blobs []snapshot.Blob, list func()) {
 	f.fileSlots <- struct{}{}
 	defer func() { <-f.fileSlots }()
-	buf := pieceBuffers.Get().(*[warmPiece]byte)
-	defer pieceBuffers.Put(buf)
-	contents, _ := snapshot.ReadAll(ctx, f.chunks, blobs, buf[:])
+	buf, giveBack := pagecache.Borrow(warmPiece)
+	defer giveBack()
+	contents, _ := snapshot.ReadAll(ctx, f.chunks, blobs, buf)
 	for i, data := range contents {
 		if !f.store(ids[i], 0, data) { // the answer that shows it may still be on its way
 			list()

@@ -124,10 +124,9 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 		if addrs == nil {
 			return nil
 		}
-		aligned, giveBack := borrow(len(addrs))
-		defer giveBack()
-		err := v.group.read(ctx, p, addrs, aligned)
-		data = data[copy(data, aligned):]
+		size := len(addrs) * pageSize
+		err := v.group.read(ctx, p, addrs, data[:size])
+		data = data[size:]
 		addrs = nil
 		return err
 	}

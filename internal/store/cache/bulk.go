@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -18,23 +17,7 @@ const diskGap = 32 << 10
 // A reader of fewChunks or less that has had only a part of one will probably be back for the rest.
 const fewChunks = 3
 
-// buffers keep bulk reads from making garbage, which would double the heap of whoever serves them.
-// Most reads are small, and many wait at once.
-var buffers, smallBuffers sync.Pool
-
-const smallBuffer = 128 << 10
-
-func borrow(size int64) (buf []byte, free func()) {
-	pool, room := &buffers, pagecache.Room(maxRequest)
-	if size <= smallBuffer {
-		pool, room = &smallBuffers, smallBuffer
-	}
-	kept, ok := pool.Get().(*[]byte)
-	if !ok {
-		kept = new(make([]byte, room))
-	}
-	return (*kept)[:size], func() { pool.Put(kept) }
-}
+func borrow(size int64) (buf []byte, free func()) { return pagecache.Borrow(int(size)) }
 
 // Each gives use the chunk of each ref, in any order and only for the length of the call. It makes few reads. The
 // chunks are taken to be on their way into memory elsewhere, so what comes from disk leaves nothing in the page cache.
