@@ -303,7 +303,7 @@ func (st *step) offload() {
 	written := st.candidates(func(s *Sandbox) bool {
 		declined := st.doneSinceCall(s, Offload) && st.triedLately(s, Offload)
 		worthIt := s.Offloadable > least
-		return !s.Parked && st.betweenCalls(s) && worthIt && !declined
+		return !s.Parked && (st.betweenCalls(s) || !s.InCall && st.nearLimit()) && worthIt && !declined
 	})
 	slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(b.Offloadable, a.Offloadable) })
 	for _, s := range written {
@@ -337,7 +337,7 @@ func (st *step) dropCaches() {
 			st.start(s, WriteBack, UsedMemory)
 		case !st.doneSinceCall(s, DropCache):
 			st.start(s, DropCache, UsedMemory)
-		case st.short() && st.idleFor(s) > st.queue.longIdle && !st.doneSinceCall(s, DropNames):
+		case st.namesAreWorthDropping(s) && !st.doneSinceCall(s, DropNames):
 			st.start(s, DropNames, UsedMemory)
 		}
 	}

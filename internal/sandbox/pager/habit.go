@@ -50,6 +50,7 @@ func (h *habit) noteSweep(r Range) {
 }
 
 func (s *Space) noteOffload() {
+	s.group.hadRation.Store(false)
 	s.seenMu.Lock()
 	defer s.seenMu.Unlock()
 	s.habit.due = true

@@ -93,6 +93,7 @@ type Pager struct {
 	// evictions counts the times that pages have left a base, and mappings the windows that this process has mapped.
 	evictions atomic.Uint64
 	mappings  atomic.Int64
+	ration    ration
 
 	mu    sync.Mutex
 	bases map[chunk.Hash]*base
