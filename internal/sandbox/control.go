@@ -26,6 +26,8 @@ type Activity struct {
 	// LastCall is when its last call ended, and ResidentSince when it last started or woke.
 	LastCall, ResidentSince time.Time
 	Priority                jail.Priority
+	// LastRan is when the meter last found that it had used CPU. That is at most about a second late.
+	LastRan time.Time
 }
 
 // attendedLocked reports whether a call is under way. One that waits for a service is as good as none: an agent inside makes its whole rollout in one.
@@ -36,6 +38,7 @@ func (s *Sandbox) Activity() Activity {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.attendedLocked(), LastCall: s.idleSince, ResidentSince: s.residentSince}
+	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
 	if s.run != nil {
 		a.Priority = s.run.jail.Priority()
 	}

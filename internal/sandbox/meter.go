@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/command"
@@ -17,7 +18,7 @@ import (
 // threadInterval keeps the looks at a sandbox with very many threads to about a twentieth of a core.
 const threadInterval = 500 * time.Microsecond
 
-// A reading is what the meter knows of one sandbox, as of its last look. Only the meter's loop uses it.
+// A reading is what the meter knows of one sandbox, as of its last look. Only the meter's loop changes it.
 type reading struct {
 	sandbox *Sandbox
 	at      time.Time
@@ -27,6 +28,8 @@ type reading struct {
 	waitingSince time.Time
 	run          *run
 	threads      threadWatch
+	// lastRan is for Activity, and counts from Runtime.began.
+	lastRan atomic.Int64
 }
 
 // waiters counts the threads of all sandboxes that wait for each part.
@@ -95,6 +98,9 @@ func (g *reading) measure(status *health.Status, all waiters) {
 		g.waitingSince = since
 	}
 	g.at, g.status, g.look = now, status, look
+	if look.Used > 0 {
+		g.lastRan.Store(int64(time.Since(s.rt.began)))
+	}
 
 	verdict := stall.Judge(look, conditions)
 	var waiting []command.Thread

@@ -63,6 +63,8 @@ type member struct {
 	// The rest belongs to the loop.
 	sampled    policy.Sandbox
 	measuredAt time.Time
+	// lastRan is as its Activity has it, and cpuRan what that was when its CPU time was last read.
+	lastRan, cpuRan time.Time
 }
 
 func readLimits(config Config) policy.Sample {
@@ -117,7 +119,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 		if measure {
 			m.measureMemory()
 		}
-		if cpuIsDue || measure && m.sampled.InCall {
+		if cpuIsDue && m.lastRan.After(m.cpuRan) || (cpuIsDue || measure) && m.sampled.InCall {
 			m.measureCPU()
 		}
 		byID[m.id] = m
@@ -190,6 +192,7 @@ func (l *loop) sampleActivity(m *member) {
 		m.kept.Store(0)
 		m.changed.Store(true)
 	}
+	m.lastRan = activity.LastRan
 	s.ID = m.id
 	s.Parked = activity.Parked
 	s.ResidentSince = since
@@ -222,6 +225,7 @@ func (m *member) measureMemory() {
 }
 
 func (m *member) measureCPU() {
+	m.cpuRan = m.lastRan
 	// It reads as less for a moment while a sandbox is being parked.
 	if now := m.Resources.CPUTime(); now > m.sampled.CPU {
 		m.sampled.CPU = now
