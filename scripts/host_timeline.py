@@ -1,4 +1,4 @@
-"""Prints a run of host-rig.sh as a table: the disk, the cores, the busier host's memory, and the calls, every few seconds."""
+"""Prints a run of host-rig.sh as a table of the disk, the cores, the busier host's memory, and the calls."""
 
 import argparse
 import json
@@ -8,7 +8,9 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-HEADER = "s,phase read written|services sandboxes busy|heap bases cache kernel|private cache kernel|all|calls read ask grade"
+HEADER = (
+    "s,phase read written|services sandboxes busy|heap bases cache kernel|private cache kernel|all|calls read ask grade"
+)
 CALL = re.compile(r"^(.{19}) DEBUG call .* kind=(\w+) took=([\d.]+)", re.MULTILINE)
 
 
@@ -35,7 +37,9 @@ def memory(sample: dict[str, Any]) -> list[list[float]]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="The units are MiB/s, cores, tenths of a GiB, and median ms.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="The units are MiB/s, cores, tenths of a GiB, and median ms."
+    )
     parser.add_argument("run", type=Path, help="the directory that the run's line names as its logs")
     parser.add_argument("--every", type=float, default=5, help="seconds")
     args = parser.parse_args()
@@ -47,11 +51,15 @@ def main() -> None:
         if (span := sample["s"] - last["s"]) < args.every:
             continue
         ended = [call for call in calls if last["s"] <= began + call[0] < sample["s"]]
-        medians = [statistics.median([ms for _, k, ms in ended if k == kind] or [0]) for kind in ("read", "ask", "grade")]
+        medians = [
+            statistics.median([ms for _, k, ms in ended if k == kind] or [0]) for kind in ("read", "ask", "grade")
+        ]
         groups = ("read_mib", "written_mib"), ("services_cpu_s", "sandboxes_cpu_s", "busy_s")
         columns = [[(sample[key] - last[key]) / span for key in keys] for keys in groups]
         columns += [*memory(sample), [len(ended) / span, *medians]]
-        print(f"{sample['s'] - began:.0f}{sample['phase'][0]}", "|".join(" ".join(f"{n:.0f}" for n in c) for c in columns))
+        print(
+            f"{sample['s'] - began:.0f}{sample['phase'][0]}", "|".join(" ".join(f"{n:.0f}" for n in c) for c in columns)
+        )
         last = sample
 
 
