@@ -5,10 +5,11 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
-	"golang.org/x/sync/errgroup"
 )
 
 // A sandbox that has never been restored has no working set, and one that ran on a warm host has learnt little. So
@@ -153,7 +154,7 @@ func (s *Sandbox) LoadShared(ctx context.Context) {
 	s.mu.Unlock()
 	var loading []<-chan struct{}
 	for _, l := range loads {
-		loading = append(loading, s.memory.Fill(l.source, l.ranges))
+		loading = append(loading, s.memory.FillWhole(l.source, l.ranges))
 	}
 	for _, done := range loading {
 		select {

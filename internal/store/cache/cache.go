@@ -218,7 +218,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 			}
 		}
 		f = c.start(recordOf(ref), withLead(ref), nil)
-		c.noteMiss(ctx, ref.Pack)
+		c.noteMiss(ctx, ref.Location)
 	}
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()

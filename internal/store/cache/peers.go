@@ -114,7 +114,7 @@ func (p *peers) owner(b block) (url string, client *http.Client) {
 
 // readPeers returns all of s from the owners of its blocks, or false if the store should be asked.
 func (c *Cache) readPeers(s span) ([]byte, bool) {
-	if _, marked := c.peers.marked.GetIfPresent(s.pack); !marked && !s.pack.IsShared() {
+	if !c.viaPeers(s.pack) {
 		return nil, false
 	}
 	if url, _ := c.peers.owner(block{s.pack, s.from / blockSize}); url == "" {
@@ -134,6 +134,12 @@ func (c *Cache) readPeers(s span) ([]byte, bool) {
 		return nil, false
 	}
 	return data, true
+}
+
+// viaPeers reports whether many hosts want a pack, and so ask each other for it.
+func (c *Cache) viaPeers(id pack.ID) bool {
+	_, marked := c.peers.marked.GetIfPresent(id)
+	return marked || id.IsShared()
 }
 
 func (c *Cache) readPeer(ctx context.Context, s span, into []byte) error {

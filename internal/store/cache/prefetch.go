@@ -59,16 +59,16 @@ func waitAll(ctx context.Context, flights []*flight) error {
 
 // fetch returns flights for those of refs that are not at hand.
 func (c *Cache) fetch(ctx context.Context, refs []pack.Ref) []*flight {
-	var missed []pack.ID
+	var missed []pack.Location
 	flights := c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
-		missed = append(missed, missing[0].Pack)
+		missed = append(missed, missing[0].Location)
 		for _, s := range coalesce(missing) {
 			started = append(started, c.startLocked(s, nil))
 		}
 		return started
 	})
-	for _, id := range missed {
-		c.noteMiss(ctx, id)
+	for _, at := range missed {
+		c.noteMiss(ctx, at)
 	}
 	return flights
 }
