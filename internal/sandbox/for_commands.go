@@ -9,7 +9,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
-	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -80,15 +79,10 @@ func (s forCommands) WhileStopped(atMost time.Duration, f func(context.Context))
 		if r == nil {
 			return nil, nil
 		}
-		defer r.jail.Excuse()()
-		frozen, err := r.processes.Freeze(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer s.stalls.Begin(stall.Pause, "its sandbox is stopped while its commands' output is read")()
-		defer frozen.Thaw()
-		f(ctx)
-		return nil, nil
+		return nil, s.captures.whileStopped(ctx, r, "its sandbox is stopped while its commands' output is read", func() error {
+			f(ctx)
+			return nil
+		})
 	}, nil)
 }
 

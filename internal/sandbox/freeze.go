@@ -69,6 +69,18 @@ func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdl
 	return f, nil
 }
 
+// whileStopped runs f while r's threads are stopped, for work that reads nothing of them.
+func (cs *captures) whileStopped(ctx context.Context, r *run, reason string, f func() error) error {
+	defer r.jail.Excuse()()
+	frozen, err := r.processes.Freeze(ctx)
+	if err != nil {
+		return err
+	}
+	defer cs.sandbox.stalls.Begin(stall.Pause, reason)()
+	defer frozen.Thaw()
+	return f()
+}
+
 func (f *freeze) thaw() {
 	frozen := f.frozen
 	if frozen == nil {
