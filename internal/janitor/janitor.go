@@ -274,7 +274,8 @@ func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.Coll
 		if round == maxCrampedCompactions || round == maxCompactions && j.config.Capacity == 0 {
 			break
 		}
-		written, err := j.compactTogether(ctx, packs, time.Time{})
+		// Each new snapshot of a deep sandbox that still runs is scattered again, so gathering would never be done.
+		written, err := j.compactTogether(ctx, packs, scope{wasteOnly: round > 0})
 		if err != nil {
 			return nil, err
 		}

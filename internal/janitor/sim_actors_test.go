@@ -407,7 +407,7 @@ func runJanitor(p *process) {
 				if err != nil {
 					return err
 				}
-				written, err := j.compact(ctx, packs, time.Time{}, part{})
+				written, err := j.compact(ctx, packs, scope{}, part{})
 				if err == nil && written == 0 {
 					return errIdle
 				}
