@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -326,10 +327,13 @@ func (h *Host) commit(c ledger.Commit) error { return h.commitEach([]ledger.Comm
 
 func (h *Host) commitEach(commits []ledger.Commit) []error {
 	for i := range commits {
-		commits[i].By = h.self
+		commits[i].By, commits[i].Witness = h.self, len(commits[i].Put) > 0 && !h.storeUnchecked.Load()
 	}
 	errs := h.ledger.CommitEach(h.life, commits)
-	for _, err := range errs {
+	for i, err := range errs {
+		if err == nil && commits[i].Upload != (pack.UploadID{}) {
+			h.witnesses.noteSave(commits[i].Put)
+		}
 		if errors.Is(err, ledger.ErrUnknown) || errors.Is(err, ledger.ErrDead) {
 			h.die(err)
 		}

@@ -97,6 +97,7 @@ func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcom
 		})
 	}
 	all.Wait()
+	h.endWave(ctx)
 	return outcomes
 }
 
@@ -176,13 +177,6 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		}
 	}
 	up.KeepFor(unsaved...)
-	var latest int64
-	for b, s := range saves {
-		if s.err == nil {
-			latest = max(latest, b.record.Rev)
-		}
-	}
-	h.witnessSoon(ctx, latest)
 	outcomes := h.each(boxes, func(b *box) error {
 		if s := saves[b]; s != nil {
 			return s.err

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -87,4 +88,9 @@ func (h *Host) finishPauseLocked(s *stopped) {
 		h.endLocked(s.box)
 		h.governor.Paused()
 	}
+}
+
+// endWave does once for a call what each of its groups would otherwise do.
+func (h *Host) endWave(ctx context.Context) {
+	h.witnessSoon(ctx, h.witnesses.saved.Load())
 }

@@ -28,8 +28,8 @@ const quickWitness = 200 * time.Millisecond
 
 // witnesses has one on its way at a time, for all who wait.
 type witnesses struct {
-	// covered is the revision up to which the store has one.
-	covered atomic.Int64
+	// covered is the revision up to which the store has one, and saved that of the latest save.
+	covered, saved atomic.Int64
 	// took is how long the last one took, in nanoseconds.
 	took  atomic.Int64
 	round singleflight.Group
@@ -40,26 +40,37 @@ type witnesses struct {
 
 // witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.
 func (h *Host) witness(ctx context.Context, rev int64) error {
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		for err == nil && h.witnesses.covered.Load() < rev {
-			_, err, _ = h.witnesses.round.Do("", func() (any, error) { return nil, h.storeWitness() })
-		}
-		done <- err
-	}()
 	defer phase.Enter(ctx, phase.Etcd)()
-	select {
-	case err := <-done:
-		if errors.Is(err, ledger.ErrDead) {
-			h.die(err)
+	for h.witnesses.covered.Load() < rev {
+		select {
+		case round := <-h.witnesses.round.DoChan("", func() (any, error) { return nil, h.storeWitness(rev) }):
+			if round.Err != nil {
+				return api.Errorf(api.Unavailable, "host %s cannot record its work in the store: %v", h.config.Name, round.Err)
+			}
+		case <-ctx.Done():
+			if h.life.Err() == nil {
+				go func() { _ = h.witness(h.life, rev) }() // nobody waits for it
+			}
+			return ctx.Err()
 		}
-		if err != nil {
-			return api.Errorf(api.Unavailable, "host %s cannot record its work in the store: %v", h.config.Name, err)
+	}
+	return nil
+}
+
+// noteSave is told of the records of each save that has landed.
+func (w *witnesses) noteSave(records []ledger.Record) {
+	for _, r := range records {
+		s, ok := r.(*ledger.Sandbox)
+		for was := w.saved.Load(); ok && was < s.Rev && !w.saved.CompareAndSwap(was, s.Rev); {
+			was = w.saved.Load()
 		}
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	}
+}
+
+// witnessSaves covers those whose call goes on, as a long pause does, or has given up.
+func (h *Host) witnessSaves() {
+	for sleep(h.life, savePatience) {
+		_ = h.witness(h.life, h.witnesses.saved.Load()) // the next round tries again
 	}
 }
 
@@ -112,12 +123,15 @@ func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) e
 	return h.awaitOtherEras(ctx)
 }
 
-func (h *Host) storeWitness() error {
+func (h *Host) storeWitness(since int64) error {
 	w, began := &h.witnesses, time.Now()
 	if err := h.checkStore(h.life, h.life); err != nil {
 		return err
 	}
-	next, rev, err := h.ledger.RaiseWitness(h.life, h.self)
+	next, rev, err := h.ledger.WitnessSince(h.life, h.self, since)
+	if errors.Is(err, ledger.ErrDead) {
+		h.die(err)
+	}
 	if err != nil {
 		return err
 	}

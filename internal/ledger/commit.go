@@ -43,6 +43,8 @@ type Commit struct {
 	Upload pack.UploadID
 	// CloseUpload closes Upload, if the commit succeeds.
 	CloseUpload bool
+	// Witness spares By's next WitnessSince its transaction. Set it only where RaiseWitness may be called.
+	Witness bool
 	// Once, if set, is a name from DeriveID. For KeyMemory, any other commit with it fails with ErrRepeated.
 	Once string
 	// Holders are not changed, but lend their packs.
@@ -131,6 +133,9 @@ func (c *Commit) change() (*change, error) {
 	ch := new(change)
 	if c.By != nil {
 		ch.requireLive(c.By.ID)
+	}
+	if c.Witness {
+		ch.witness = c.By
 	}
 	if c.Upload != (pack.UploadID{}) {
 		if c.By == nil {

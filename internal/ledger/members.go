@@ -62,6 +62,9 @@ type Incarnation struct {
 	beats int64
 	// witnessed is the count of its last Witness.
 	witnessed int64
+	// raised is the last one, and raisedAt its revision. That is zero after a raise has been refused.
+	raised   Witness
+	raisedAt int64
 	// abandoned has uploads that could not be closed, for Renew to close.
 	abandoned []pack.UploadID
 	// capped says that the store had a capacity at its last Reserve.

@@ -17,8 +17,8 @@ import (
 // nested with its own guards.
 const (
 	maxLanes = 4
-	// maxBatch leaves room for the lane's put, which goes with the hints.
-	maxBatch = kv.MaxNested - 1
+	// maxBatch leaves room for the lane's put, which goes with the hints, and for a witness.
+	maxBatch = kv.MaxNested - 1 - witnessOps
 	// maxBytes stays well under etcd's default request size of 1.5 MiB.
 	maxBytes = 1 << 20
 )

@@ -55,20 +55,62 @@ func Witnesses(names []string) (latest Witness, earlier []Witness) {
 // NoticeRestore with the store's names since it started. It fails as Renew does.
 func (l *Ledger) RaiseWitness(ctx context.Context, inc *Incarnation) (w Witness, rev int64, err error) {
 	// Landing late or twice only raises the count further.
-	res, err := l.retry(ctx, kv.Txn{
-		If:   append(inc.remembered(), kv.Absent(floorKey)),
-		Then: []kv.Op{kv.Put(witnessKey, nil), kv.Get(eraKey), kv.Get(witnessKey)},
-		Else: []kv.Op{kv.Get(beatPrefix + string(inc.ID)).Keys()},
-	})
+	res, err := l.retry(ctx, kv.Txn{Then: inc.raise()})
 	if err != nil {
 		return w, 0, err
 	}
-	if !res.Succeeded {
-		return w, 0, l.forgotten(ctx, inc, res.Replies[0].One())
+	w, ok := inc.noteRaise(res)
+	if !ok {
+		return w, 0, l.forgotten(ctx, inc, res.Replies[0].Nested.Replies[0].One())
 	}
-	w = decodeWitness(res.Replies[1].One(), res.Replies[2].One())
+	return w, res.Rev, nil
+}
+
+// WitnessSince is RaiseWitness, unless a commit of inc's has raised one at since or later.
+func (l *Ledger) WitnessSince(ctx context.Context, inc *Incarnation, since int64) (w Witness, rev int64, err error) {
+	inc.mu.Lock()
+	w, rev = inc.raised, inc.raisedAt
+	if inc.mu.Unlock(); rev >= max(since, 1) {
+		return w, rev, nil
+	}
+	return l.RaiseWitness(ctx, inc)
+}
+
+const witnessOps = 3
+
+// raise returns the witnessOps that end a transaction which raises the count. They have guards of their own, and fail nothing else.
+func (inc *Incarnation) raise() []kv.Op {
+	return []kv.Op{
+		kv.Nest(kv.Txn{
+			If:   append(inc.remembered(), kv.Absent(floorKey)),
+			Then: []kv.Op{kv.Put(witnessKey, nil)},
+			Else: []kv.Op{kv.Get(beatPrefix + string(inc.ID)).Keys()},
+		}),
+		kv.Get(eraKey), kv.Get(witnessKey),
+	}
+}
+
+// noteRaise takes the result of such a transaction.
+func (inc *Incarnation) noteRaise(res kv.Result) (w Witness, ok bool) {
+	replies := res.Replies[len(res.Replies)-witnessOps:]
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
-	inc.witnessed = max(inc.witnessed, w.count)
-	return w, res.Rev, nil
+	if !replies[0].Nested.Succeeded {
+		inc.raisedAt = 0
+		return w, false
+	}
+	if w = decodeWitness(replies[1].One(), replies[2].One()); w.count > inc.witnessed {
+		inc.witnessed, inc.raised, inc.raisedAt = w.count, w, res.Rev
+	}
+	return w, true
+}
+
+// witnessOf returns whom a batch raises a witness for, or nil. A process has one live incarnation.
+func witnessOf(batch []*request) *Incarnation {
+	for _, r := range batch {
+		if r.witness != nil {
+			return r.witness
+		}
+	}
+	return nil
 }
