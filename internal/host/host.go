@@ -177,7 +177,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.watchDisk()
 	go h.logProblems()
 	go h.report()
-	go h.saves.OpenSpares(h.life)
+	go h.saves.OpenSpares(ledger.Unhurried(h.life))
 	go h.displace()
 	go h.guardStorage()
 	go h.noteOutages()

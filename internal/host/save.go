@@ -33,6 +33,10 @@ func (h uploadLedger) OpenUpload(ctx context.Context) (pack.UploadID, error) {
 }
 
 func (h uploadLedger) CloseUpload(id pack.UploadID) {
+	if len(h.pausing) > 1 { // endWave closes what no renewal has
+		h.self.CloseUploadLater(id)
+		return
+	}
 	go func() { _ = h.ledger.CloseUpload(h.life, h.self, id) }() // or else a renewal does
 }
 
