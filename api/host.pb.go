@@ -503,7 +503,11 @@ type HostBatch struct {
 	// For Pause: how long it is until the call is given up.
 	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// For Resume: as in BatchRequest.
-	Salvaged      bool                `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// For Resume: the records of those that were paused when the gateway read them.
+	Copies []*RecordCopy `protobuf:"bytes,170,rep,name=copies,proto3" json:"copies,omitempty"`
+	// For Destroy: they have no tombstones. Any that another call is using is left alone, and is MOVED.
+	IfIdle        bool                `protobuf:"varint,171,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
 	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -644,11 +648,86 @@ func (x *HostBatch) GetSalvaged() bool {
 	return false
 }
 
+func (x *HostBatch) GetCopies() []*RecordCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *HostBatch) GetIfIdle() bool {
+	if x != nil {
+		return x.IfIdle
+	}
+	return false
+}
+
 func (x *HostBatch) GetServices() map[string]*Service {
 	if x != nil {
 		return x.Services
 	}
 	return nil
+}
+
+// A key of etcd's, as it was read.
+type RecordCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCopy) Reset() {
+	*x = RecordCopy{}
+	mi := &file_api_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCopy) ProtoMessage() {}
+
+func (x *RecordCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCopy.ProtoReflect.Descriptor instead.
+func (*RecordCopy) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RecordCopy) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RecordCopy) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *RecordCopy) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type Life struct {
@@ -661,7 +740,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_api_host_proto_msgTypes[8]
+	mi := &file_api_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +752,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[8]
+	mi := &file_api_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +765,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{8}
+	return file_api_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Life) GetTtl() *durationpb.Duration {
@@ -712,7 +791,7 @@ type HostOutcomes struct {
 
 func (x *HostOutcomes) Reset() {
 	*x = HostOutcomes{}
-	mi := &file_api_host_proto_msgTypes[9]
+	mi := &file_api_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +803,7 @@ func (x *HostOutcomes) String() string {
 func (*HostOutcomes) ProtoMessage() {}
 
 func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[9]
+	mi := &file_api_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +816,7 @@ func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOutcomes.ProtoReflect.Descriptor instead.
 func (*HostOutcomes) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{9}
+	return file_api_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostOutcomes) GetOutcomes() []*Outcome {
@@ -784,7 +863,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xf6\x05\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc2\x06\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -800,7 +879,9 @@ const file_api_host_proto_rawDesc = "" +
 	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\x127\n" +
 	"\x05lives\x18A \x03(\v2!.forkyard.v1.HostBatch.LivesEntryR\x05lives\x126\n" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
-	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x12A\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x120\n" +
+	"\x06copies\x18\xaa\x01 \x03(\v2\x17.forkyard.v1.RecordCopyR\x06copies\x12\x18\n" +
+	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12A\n" +
 	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x1aK\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
@@ -808,7 +889,12 @@ const file_api_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\x1aQ\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"P\n" +
+	"\n" +
+	"RecordCopy\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"i\n" +
 	"\x04Life\x12+\n" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
@@ -850,7 +936,7 @@ func file_api_host_proto_rawDescGZIP() []byte {
 	return file_api_host_proto_rawDescData
 }
 
-var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_host_proto_goTypes = []any{
 	(*ReserveRequest)(nil),        // 0: forkyard.v1.ReserveRequest
 	(*ReserveResponse)(nil),       // 1: forkyard.v1.ReserveResponse
@@ -860,94 +946,96 @@ var file_api_host_proto_goTypes = []any{
 	(*FetchRequest)(nil),          // 5: forkyard.v1.FetchRequest
 	(*Eviction)(nil),              // 6: forkyard.v1.Eviction
 	(*HostBatch)(nil),             // 7: forkyard.v1.HostBatch
-	(*Life)(nil),                  // 8: forkyard.v1.Life
-	(*HostOutcomes)(nil),          // 9: forkyard.v1.HostOutcomes
-	nil,                           // 10: forkyard.v1.PastLogsRequest.LabelsEntry
-	nil,                           // 11: forkyard.v1.HostBatch.LivesEntry
-	nil,                           // 12: forkyard.v1.HostBatch.ServicesEntry
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
-	(*Graft)(nil),                 // 14: forkyard.v1.Graft
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*Outcome)(nil),               // 16: forkyard.v1.Outcome
-	(*Service)(nil),               // 17: forkyard.v1.Service
-	(*Empty)(nil),                 // 18: forkyard.v1.Empty
-	(*TakeSnapshotRequest)(nil),   // 19: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 20: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),         // 21: forkyard.v1.UpdateRequest
-	(*Target)(nil),                // 22: forkyard.v1.Target
-	(*GetRequest)(nil),            // 23: forkyard.v1.GetRequest
-	(*ImportImageRequest)(nil),    // 24: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),              // 25: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),         // 26: forkyard.v1.GuestResponse
-	(*Usage)(nil),                 // 27: forkyard.v1.Usage
-	(*CommandLog)(nil),            // 28: forkyard.v1.CommandLog
-	(*PastLogs)(nil),              // 29: forkyard.v1.PastLogs
-	(*Load)(nil),                  // 30: forkyard.v1.Load
-	(*Image)(nil),                 // 31: forkyard.v1.Image
+	(*RecordCopy)(nil),            // 8: forkyard.v1.RecordCopy
+	(*Life)(nil),                  // 9: forkyard.v1.Life
+	(*HostOutcomes)(nil),          // 10: forkyard.v1.HostOutcomes
+	nil,                           // 11: forkyard.v1.PastLogsRequest.LabelsEntry
+	nil,                           // 12: forkyard.v1.HostBatch.LivesEntry
+	nil,                           // 13: forkyard.v1.HostBatch.ServicesEntry
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*Graft)(nil),                 // 15: forkyard.v1.Graft
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Outcome)(nil),               // 17: forkyard.v1.Outcome
+	(*Service)(nil),               // 18: forkyard.v1.Service
+	(*Empty)(nil),                 // 19: forkyard.v1.Empty
+	(*TakeSnapshotRequest)(nil),   // 20: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 21: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),         // 22: forkyard.v1.UpdateRequest
+	(*Target)(nil),                // 23: forkyard.v1.Target
+	(*GetRequest)(nil),            // 24: forkyard.v1.GetRequest
+	(*ImportImageRequest)(nil),    // 25: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),              // 26: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),         // 27: forkyard.v1.GuestResponse
+	(*Usage)(nil),                 // 28: forkyard.v1.Usage
+	(*CommandLog)(nil),            // 29: forkyard.v1.CommandLog
+	(*PastLogs)(nil),              // 30: forkyard.v1.PastLogs
+	(*Load)(nil),                  // 31: forkyard.v1.Load
+	(*Image)(nil),                 // 32: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
-	13, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	13, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
-	10, // 2: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
-	14, // 3: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
-	14, // 4: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
-	13, // 5: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	13, // 6: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
-	11, // 7: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
-	13, // 8: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
-	12, // 9: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
-	13, // 10: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
-	15, // 11: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	16, // 12: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	8,  // 13: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	17, // 14: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
-	0,  // 15: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 16: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	7,  // 17: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	5,  // 18: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	7,  // 19: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	7,  // 20: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	7,  // 21: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	18, // 22: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	7,  // 23: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	19, // 24: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	20, // 25: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	21, // 26: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	22, // 27: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	23, // 28: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	23, // 29: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	3,  // 30: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
-	4,  // 31: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
-	18, // 32: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	6,  // 33: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	18, // 34: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	24, // 35: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 36: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	9,  // 37: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	9,  // 38: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	18, // 39: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	9,  // 40: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	9,  // 41: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	7,  // 42: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	7,  // 43: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	9,  // 44: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	25, // 45: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	26, // 46: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	26, // 47: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	27, // 48: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	28, // 49: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	28, // 50: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	29, // 51: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
-	18, // 52: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
-	30, // 53: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	18, // 54: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	7,  // 55: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	31, // 56: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	36, // [36:57] is the sub-list for method output_type
-	15, // [15:36] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
+	14, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
+	11, // 2: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
+	15, // 3: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
+	15, // 4: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
+	14, // 5: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	14, // 6: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	12, // 7: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
+	14, // 8: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
+	8,  // 9: forkyard.v1.HostBatch.copies:type_name -> forkyard.v1.RecordCopy
+	13, // 10: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
+	14, // 11: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	16, // 12: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	17, // 13: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	9,  // 14: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	18, // 15: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
+	0,  // 16: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 17: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	7,  // 18: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	5,  // 19: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	7,  // 20: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	7,  // 21: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	7,  // 22: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	19, // 23: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	7,  // 24: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	20, // 25: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	21, // 26: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	22, // 27: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	23, // 28: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	24, // 29: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	24, // 30: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	3,  // 31: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
+	4,  // 32: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
+	19, // 33: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	6,  // 34: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	19, // 35: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	25, // 36: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 37: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	10, // 38: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	10, // 39: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	19, // 40: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	10, // 41: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	10, // 42: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	7,  // 43: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	7,  // 44: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	10, // 45: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	26, // 46: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	27, // 47: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	27, // 48: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	28, // 49: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	29, // 50: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	29, // 51: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	30, // 52: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
+	19, // 53: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
+	31, // 54: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	19, // 55: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	7,  // 56: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	32, // 57: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	37, // [37:58] is the sub-list for method output_type
+	16, // [16:37] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }
@@ -962,7 +1050,7 @@ func file_api_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_host_proto_rawDesc), len(file_api_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -135,6 +135,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
 			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly, Salvaged: w.salvaged, Services: w.services,
+			Copies: g.members.CopiesFor(p.id, records),
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

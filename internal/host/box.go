@@ -431,8 +431,8 @@ func (h *Host) outcomeLocked(b *box, err error) *api.Outcome {
 	return outcome
 }
 
-// withBoxes calls fn with the boxes of ids locked and their records read.
-func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) error) error {
+// withBoxes calls fn with the boxes of ids locked and their records read, or taken from those that fn is about to claim.
+func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) error, toClaim ...*ledger.Sandbox) error {
 	if err := h.mayUseRecords(ctx); err != nil {
 		return err
 	}
@@ -441,6 +441,7 @@ func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) erro
 		return err
 	}
 	defer h.unlock(boxes...)
+	assumeLocked(boxes, toClaim)
 	if err := h.readLocked(ctx, boxes); err != nil {
 		return err
 	}

@@ -20,12 +20,12 @@ import (
 )
 
 // batch runs act on the boxes of ids, and answers with its outcomes.
-func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api.Outcome, error)) (*api.HostOutcomes, error) {
+func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api.Outcome, error), toClaim ...*ledger.Sandbox) (*api.HostOutcomes, error) {
 	res := &api.HostOutcomes{}
 	err := h.withBoxes(ctx, ids, func(boxes []*box) (err error) {
 		res.Outcomes, err = act(boxes)
 		return err
-	})
+	}, toClaim...)
 	if err != nil {
 		return nil, err
 	}
@@ -206,7 +206,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			}
 			return err
 		}), nil
-	})
+	}, claimable(req)...)
 }
 
 // prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.

@@ -102,6 +102,8 @@ type Status struct {
 	Heard time.Time
 
 	rev int64
+	// seen is when a Members view first had it.
+	seen time.Time
 }
 
 func (m Member) encode(dead bool) ([]byte, error) {

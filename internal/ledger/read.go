@@ -26,6 +26,7 @@ const hostReads = 32
 // each record to visit with the index of its read, unless its fork is pending
 // at the same revision.
 func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op int, s *Sandbox)) ([]kv.Reply, error) {
+	asked := time.Now()
 	res, err := l.read(ctx, append(slices.Clip(ops), kv.Prefix(pendingPrefix).Keys())...)
 	if err != nil {
 		return nil, err
@@ -40,8 +41,9 @@ func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op i
 			if err != nil {
 				return nil, err
 			}
+			from := &source{p, asked}
 			for _, s := range all {
-				if !hidden[Family(s.ID)] {
+				if s.source = from; !hidden[Family(s.ID)] {
 					visit(i, s)
 				}
 			}

@@ -90,6 +90,8 @@ type Sandbox struct {
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
 	was *Sandbox
+	// source is nil unless it was read by id or listed.
+	source *source
 	// bytes is its size when it was read.
 	bytes int64
 	// group is nil if it has a record of its own. lifeRev is when a member's Expires was written, unless that was at Rev.
