@@ -205,8 +205,8 @@ func (c *Commit) put(ch *change, r Record, held map[pack.ID]bool) error {
 		return ch.putRecord(r)
 	}
 	m.next = m.record.rewritten()
-	err := m.alone.putAlone(*m.next)
-	ch.bytes += m.alone.bytes
+	bytes, err := m.bytesAlone()
+	ch.bytes += bytes
 	return err
 }
 

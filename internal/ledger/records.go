@@ -92,6 +92,8 @@ type Sandbox struct {
 	was *Sandbox
 	// source is nil unless it was read by id or listed.
 	source *source
+	// fieldBytes is about what a member takes but for its packs, or zero if that is not known.
+	fieldBytes int
 	// bytes is its size when it was read.
 	bytes int64
 	// group is nil if it has a record of its own. lifeRev is when a member's Expires was written, unless that was at Rev.
