@@ -44,7 +44,10 @@ type instance struct {
 	Life
 	inside
 	// began is the record that it started from. It never changes.
-	began *ledger.Sandbox
+	began   *ledger.Sandbox
+	unwatch func() bool
+	// at is its place in Host.all, and is guarded by Host.mu.
+	at int
 	// unexplained says that a pause has failed to capture it, although etcd, the store and the disk were well.
 	unexplained atomic.Bool
 	// failedReads is how many reads of the store had failed on this host when a pause last failed to capture it.
@@ -120,15 +123,24 @@ func (h *Host) running(id string) *instance {
 	return nil
 }
 
-func (h *Host) instances() (all []*instance) {
+func (h *Host) instances() []*instance {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, b := range h.boxes {
-		if in := b.live.Load(); in != nil {
-			all = append(all, in)
-		}
-	}
-	return all
+	return slices.Clone(h.all)
+}
+
+func (h *Host) list(in *instance) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	in.at, h.all = len(h.all), append(h.all, in)
+}
+
+func (h *Host) unlist(in *instance) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	last := len(h.all) - 1
+	h.all[last].at, h.all[in.at] = in.at, h.all[last]
+	h.all = slices.Delete(h.all, last, last+1)
 }
 
 // readLocked reads the records of the boxes that have none.
@@ -229,11 +241,12 @@ func (h *Host) installLocked(b *box, started Life) {
 	in := &instance{Life: started, began: new(*b.record)}
 	in.Sandbox, _ = started.(*sandbox.Sandbox) // a paper one has no inside
 	h.governor.Add(b.id, in.Sandbox)
+	h.list(in)
 	b.live.Store(in)
 	if period := b.record.Spec.GetSaveEvery().AsDuration(); period > 0 && in.Sandbox != nil {
 		go h.saveEvery(b.id, in, sandbox.NewUnasked(in.Sandbox), period)
 	}
-	go h.watch(b.id, in)
+	in.unwatch = in.AfterEnd(func() { h.noteEnd(b.id, in) })
 }
 
 // cannotRestore reports whether a start or a wake has failed for the sandbox's processes, and may succeed without them.
@@ -284,15 +297,16 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 func (h *Host) endLocked(b *box) {
 	if in := b.live.Swap(nil); in != nil {
 		b.leftLog = in.leaveLog(b.record)
+		h.unlist(in)
+		in.unwatch()
 		in.Destroy()
 		h.saves.Forget(b.id)
 		h.governor.Remove(in.Sandbox)
 	}
 }
 
-// watch records the loss of a sandbox that fails as a whole (rule 6).
-func (h *Host) watch(id string, in *instance) {
-	<-in.Done()
+// noteEnd records the loss of a sandbox that fails as a whole (rule 6).
+func (h *Host) noteEnd(id string, in *instance) {
 	if h.running(id) != in {
 		return
 	}

@@ -126,6 +126,7 @@ type Host struct {
 
 	mu      sync.Mutex
 	boxes   map[string]*box
+	all     []*instance
 	outages ledger.Waits
 
 	savedCopies savedCopies

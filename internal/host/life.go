@@ -315,7 +315,7 @@ const destroyPatience = time.Second
 
 // Destroy implements Host.
 func (h *Host) Destroy(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	// A box may be locked for a capture that only killing will end (rule 12). If the caller then gives up, watch records the loss.
+	// A box may be locked for a capture that only killing will end (rule 12). If the caller then gives up, noteEnd records the loss.
 	impatient := time.AfterFunc(destroyPatience, func() {
 		for _, id := range req.Ids {
 			if in := h.running(id); in != nil {

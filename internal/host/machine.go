@@ -94,7 +94,7 @@ type Life interface {
 	AwaitWarm(context.Context)
 	LoadUsualFiles(context.Context)
 	Destroy()
-	Done() <-chan struct{}
+	AfterEnd(func()) (stop func() bool)
 	Err() error
 	LostMemory() error
 	Parked() bool

@@ -236,6 +236,9 @@ func (s *Sandbox) Usage() *api.Usage {
 // Done is closed once the sandbox has failed as a whole or been destroyed.
 func (s *Sandbox) Done() <-chan struct{} { return s.life.Done() }
 
+// AfterEnd is context.AfterFunc for Done.
+func (s *Sandbox) AfterEnd(f func()) (stop func() bool) { return context.AfterFunc(s.life, f) }
+
 // Err is nil until Done, and then ErrClosed or why the sandbox failed.
 func (s *Sandbox) Err() error { return context.Cause(s.life) }
 

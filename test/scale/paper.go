@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -43,7 +42,8 @@ func (r *paperRuntime) Start(_ context.Context, root snapshot.Root, options sand
 			return nil, err
 		}
 	}
-	return &paperSandbox{id: options.ID, runtime: r, root: root, done: make(chan struct{})}, nil
+	life, end := context.WithCancel(context.Background())
+	return &paperSandbox{id: options.ID, runtime: r, root: root, life: life, end: end}, nil
 }
 
 func (*paperRuntime) Alone(ctx context.Context) (context.Context, func(), error) {
@@ -75,8 +75,8 @@ type paperSandbox struct {
 	id      string
 	runtime *paperRuntime
 	root    snapshot.Root
-	ended   atomic.Bool
-	done    chan struct{}
+	life    context.Context
+	end     func()
 }
 
 // BeginSnapshot adds a blob, so that every descendant needs this save's pack.
@@ -121,20 +121,16 @@ func (s *paperSandbox) Exec(_ context.Context, req *api.ExecRequest, send func(*
 func (*paperSandbox) AwaitWith(_ context.Context, _ *[]byte, wait func() error) error { return wait() }
 func (*paperSandbox) HasStarted(string) bool                                          { return false }
 
-func (s *paperSandbox) Destroy() {
-	if !s.ended.Swap(true) {
-		close(s.done)
-	}
-}
-
 func (s *paperSandbox) Err() error {
-	if s.ended.Load() {
+	if s.life.Err() != nil {
 		return sandbox.ErrClosed
 	}
 	return nil
 }
 
-func (s *paperSandbox) Done() <-chan struct{}        { return s.done }
+func (s *paperSandbox) AfterEnd(f func()) func() bool { return context.AfterFunc(s.life, f) }
+
+func (s *paperSandbox) Destroy()                     { s.end() }
 func (*paperSandbox) Continue()                      {}
 func (*paperSandbox) ForgetUnreadable(error) bool    { return false }
 func (*paperSandbox) Wake(context.Context) error     { return nil }
