@@ -393,20 +393,3 @@ func (g *Gateway) commitPauses(ctx context.Context, commits []ledger.Commit) (ou
 	}
 	return outcomes
 }
-
-// destroyRound leaves a tombstone for each sandbox on a host. The sandbox counts
-// as destroyed only once that host has confirmed it, or is fenced.
-func (g *Gateway) destroyRound(ctx context.Context, _ *api.BatchRequest, records []*ledger.Sandbox, report report) {
-	ids := idsOf(records)
-	tombstones, err := g.ledger.Destroy(ctx, ids)
-	if err != nil {
-		report(allFailed(ids, err)...)
-		return
-	}
-	waiting := map[string]bool{}
-	for _, record := range tombstones {
-		waiting[record.ID] = true
-	}
-	report(allFailed(slices.DeleteFunc(ids, func(id string) bool { return waiting[id] }), nil)...)
-	callHosts(ctx, g.sort(ctx, tombstones, report).live, apiconnect.HostClient.Destroy, "", report)
-}

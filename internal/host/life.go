@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -308,76 +306,6 @@ func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes,
 		}
 		return outcomes, nil
 	})
-}
-
-// destroyPatience is how long Destroy waits for boxes before it kills their sandboxes.
-const destroyPatience = time.Second
-
-// Destroy implements Host.
-func (h *Host) Destroy(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	// A box may be locked for a capture that only killing will end (rule 12). If the caller then gives up, noteEnd records the loss.
-	impatient := time.AfterFunc(destroyPatience, func() {
-		for _, id := range req.Ids {
-			if in := h.running(id); in != nil {
-				go in.Destroy()
-			}
-		}
-	})
-	boxes, err := h.lock(ctx, req.Ids...)
-	impatient.Stop()
-	if err != nil {
-		return nil, err
-	}
-	defer h.unlock(boxes...)
-	ended := h.each(boxes, func(b *box) error {
-		h.endLocked(b)
-		return nil
-	})
-	for left := boxes; len(left) > 0; {
-		if left, err = h.deleteLocked(left); err != nil {
-			// Unlocking would let a killed sandbox start again from its saved state.
-			h.die(fmt.Errorf("deleting sandboxes: %w", err))
-			return nil, err
-		}
-	}
-	for i, b := range boxes {
-		if ended[i] = (&api.Outcome{Id: b.id}); b.record != nil {
-			ended[i].Failure = failureOf(errMoved)
-		}
-	}
-	return &api.HostOutcomes{Outcomes: ended}, nil
-}
-
-// deleteLocked deletes those records that are ours, and returns the boxes to try again.
-func (h *Host) deleteLocked(boxes []*box) (again []*box, err error) {
-	for _, b := range boxes {
-		b.record = nil // whoever asks has usually left a tombstone
-	}
-	if err := h.readLocked(h.life, boxes); err != nil {
-		return nil, err
-	}
-	var commits []ledger.Commit
-	var ours []*box
-	for _, b := range boxes {
-		if b.record != nil && b.record.Incarnation == h.self.ID {
-			commits, ours = append(commits, ledger.Commit{Delete: []ledger.Record{b.record}}), append(ours, b)
-		}
-	}
-	for i, err := range h.commitEach(commits) {
-		switch {
-		case err == nil:
-			ours[i].leftLog.noteDestroyed(ours[i].record)
-			ours[i].record = nil
-		case errors.Is(err, ledger.ErrConflict):
-			again = append(again, ours[i])
-		default:
-			slog.Warn("cannot delete a record", "sandbox", ours[i].id, "error", err)
-			if again = append(again, ours[i]); !sleep(h.life, time.Second/time.Duration(len(ours))) {
-				return nil, err
-			}
-		}
-	}
-	return again, nil
 }
 
 // Rollback implements Host.
