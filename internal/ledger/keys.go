@@ -56,6 +56,7 @@ const (
 	clusterKey    = "fy/cluster"
 	levelKey      = "fy/level"  // absent at level 1
 	rosterKey     = "fy/roster" // put whenever a member record may have changed
+	imagesKey     = "fy/images" // put with any image, from level 2 on
 	capacityKey   = "fy/capacity"
 	usageKey      = "fy/usage"
 	agesKey       = "fy/ages"

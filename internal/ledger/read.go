@@ -385,6 +385,12 @@ func (l *Ledger) ListImages(ctx context.Context) ([]*Image, error) {
 	return l.ListImagesWithPrefix(ctx, "")
 }
 
+// ImagesStamp changes whenever a build of level 2 or later writes or deletes an image.
+func (l *Ledger) ImagesStamp(ctx context.Context) (string, error) {
+	reply, err := l.readOne(ctx, kv.Get(imagesKey))
+	return string(reply.One().Value), err
+}
+
 // ListImagesWithPrefix returns the images whose names begin with prefix, in order of name.
 func (l *Ledger) ListImagesWithPrefix(ctx context.Context, prefix string) ([]*Image, error) {
 	reply, err := l.readOne(ctx, kv.Prefix(imagePrefix+prefix))
