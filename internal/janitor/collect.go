@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -116,12 +114,7 @@ func (j *Janitor) raiseMark(ctx context.Context, m marks) (int64, error) {
 	}
 	// Each host leaves one, so there may be a thousand.
 	_, needless := ledger.Witnesses(m.names)
-	var deletions errgroup.Group
-	deletions.SetLimit(storeCalls)
-	for _, w := range needless {
-		deletions.Go(func() error { return j.store.Delete(ctx, w.Name()) })
-	}
-	return raised.Rev, deletions.Wait()
+	return raised.Rev, blob.DeleteAll(ctx, j.store, needless)
 }
 
 // safeRevision returns a revision from after the call began, such that a restore

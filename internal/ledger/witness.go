@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
@@ -22,8 +23,11 @@ type Witness struct {
 
 const witnessFormat = MarkPrefix + "%d-%d"
 
-// Name is that of its object in the store.
-func (w Witness) Name() string { return fmt.Sprintf(witnessFormat, w.era, w.count) }
+// Name is that of its object in the store. A cloud's store limits the writes to each range of names, and rising counts would all
+// fall at the end of one. Leading zeros, which every build reads, deal them out to sixteen.
+func (w Witness) Name() string {
+	return fmt.Sprintf("%s%s%d-%d", MarkPrefix, strings.Repeat("0", int(w.count%16)), w.era, w.count)
+}
 
 func (w Witness) compare(other Witness) int {
 	return cmp.Or(cmp.Compare(w.era, other.era), cmp.Compare(w.count, other.count))
@@ -36,19 +40,18 @@ func decodeWitness(era, count kv.Pair) (w Witness) {
 }
 
 // Witnesses returns the latest among the names that the store has under MarkPrefix, and the others, which it makes needless.
-func Witnesses(names []string) (latest Witness, earlier []Witness) {
-	var all []Witness
+func Witnesses(names []string) (latest Witness, earlier []string) {
+	all := map[string]Witness{}
 	for _, name := range names {
 		var w Witness
-		if _, err := fmt.Sscanf(name, witnessFormat, &w.era, &w.count); err == nil {
-			all = append(all, w)
+		if _, err := fmt.Sscanf(name, witnessFormat, &w.era, &w.count); err != nil {
+			continue
+		}
+		if all[name], earlier = w, append(earlier, name); w.compare(latest) > 0 {
+			latest = w
 		}
 	}
-	if len(all) == 0 {
-		return Witness{}, nil
-	}
-	latest = slices.MaxFunc(all, Witness.compare)
-	return latest, slices.DeleteFunc(all, func(w Witness) bool { return w == latest })
+	return latest, slices.DeleteFunc(earlier, func(name string) bool { return all[name] == latest })
 }
 
 // RaiseWitness returns a witness that no backup from before rev has reached. The caller must have called

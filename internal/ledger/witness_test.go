@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -67,4 +69,20 @@ func TestCommitsAfterARestoreDoNotHideIt(t *testing.T) {
 	}
 	_, _, err = f.WitnessSince(f.ctx, f.a, again.Rev)
 	wantErr(t, "its witness", err, ErrDead)
+}
+
+func TestTheLatestWitnessIsFoundHoweverItsNameStarts(t *testing.T) {
+	for _, era := range []uint64{0, 1799437931000} {
+		names, starts := []string{MarkName(7), "mark/0-3"}, map[int]bool{}
+		for count := range int64(40) {
+			w := Witness{era, 8 + count}
+			names, starts[strings.Index(w.Name(), "-")] = append(names, w.Name()), true
+			if latest, earlier := Witnesses(names); latest != w || !slices.Equal(earlier, names[1:len(names)-1]) {
+				t.Fatalf("of %v, it is %v, and not %v", names, latest, earlier)
+			}
+		}
+		if len(starts) != 16 {
+			t.Errorf("names start in %d ways", len(starts))
+		}
+	}
 }
