@@ -4311,8 +4311,10 @@ type CollectResponse struct {
 	DeletedBytes   uint64                 `protobuf:"varint,2,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	RewrittenBytes uint64                 `protobuf:"varint,3,opt,name=rewritten_bytes,json=rewrittenBytes,proto3" json:"rewritten_bytes,omitempty"`
 	StoredBytes    uint64                 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The garbage was deleted, but the store went away before compaction had ended.
+	Unfinished    bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
@@ -4371,6 +4373,13 @@ func (x *CollectResponse) GetStoredBytes() uint64 {
 		return x.StoredBytes
 	}
 	return 0
+}
+
+func (x *CollectResponse) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
 }
 
 type FsckRequest struct {
@@ -7419,12 +7428,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\"\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x10\n" +
-	"\x0eCollectRequest\"\xa7\x01\n" +
+	"\x0eCollectRequest\"\xc7\x01\n" +
 	"\x0fCollectResponse\x12#\n" +
 	"\rdeleted_packs\x18\x01 \x01(\x04R\fdeletedPacks\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x12'\n" +
 	"\x0frewritten_bytes\x18\x03 \x01(\x04R\x0erewrittenBytes\x12!\n" +
-	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\"#\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x05 \x01(\bR\n" +
+	"unfinished\"#\n" +
 	"\vFsckRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd3\x01\n" +
 	"\fFsckResponse\x12\x14\n" +

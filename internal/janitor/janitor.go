@@ -256,37 +256,6 @@ func (j *Janitor) ifFirst(do func(context.Context) error) func(context.Context) 
 	}
 }
 
-// Collect runs one whole cycle of expiry, compaction and collection.
-func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.CollectResponse, error) {
-	if err := j.expire(ctx); err != nil {
-		return nil, err
-	}
-	if err := j.ledger.Tidy(ctx, j.clock); err != nil {
-		return nil, err
-	}
-	res := new(api.CollectResponse)
-	for round := 0; ; round++ {
-		// Collecting first makes room for compaction, and shows that the store is ours.
-		packs, err := j.collect(ctx, res)
-		if err != nil {
-			return nil, err
-		}
-		if round == maxCrampedCompactions || round == maxCompactions && j.config.Capacity == 0 {
-			break
-		}
-		// Each new snapshot of a deep sandbox that still runs is scattered again, so gathering would never be done.
-		written, err := j.compactTogether(ctx, packs, scope{wasteOnly: round > 0})
-		if err != nil {
-			return nil, err
-		}
-		if written == 0 {
-			break
-		}
-		res.RewrittenBytes += written
-	}
-	return res, nil
-}
-
 // Measure implements api.Janitor.
 func (j *Janitor) Measure(ctx context.Context, req *api.MeasureRequest) (*api.MeasureResponse, error) {
 	storage, err := j.ledger.GetStorage(ctx)

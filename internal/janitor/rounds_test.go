@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -46,4 +48,37 @@ func TestACollectionDoesNotChaseARunningChain(t *testing.T) {
 	if packs := ledger.RootOf(must(y.ledger.Reread(y.ctx, tip))).Packs; written > 2 || len(packs) > 4 {
 		t.Errorf("%d packs were written, where the image and the chain need one each; the tip is in %d", written, len(packs))
 	}
+}
+
+// leavingBucket goes away at the first write of a pack.
+type leavingBucket struct{ *farSide }
+
+func (b leavingBucket) Put(ctx context.Context, name string, data []byte) error {
+	if !strings.HasPrefix(name, pack.Prefix) {
+		return b.bucket.Put(ctx, name, data)
+	}
+	b.cut.Store(true)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestACollectionThatHasSweptDoesNotWaitOutAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd, store := kvtest.New(), newBucket()
+		y := newYard(t, etcd, store)
+		setUp := y.snapshot("setup", y.image, map[string][]byte{"own": noise(1, 40<<10), "build": noise(2, 400<<10)})
+		task := y.snapshot("task", setUp, map[string][]byte{"build": nil})
+		y.remove(setUp, y.snapshot("garbage", y.image, nil))
+
+		j := newJanitor(t, etcd, leavingBucket{&farSide{bucket: store}})
+		check(t, j.renew(y.ctx))
+		ctx, cancel := context.WithTimeout(y.ctx, time.Minute)
+		defer cancel()
+		if res, err := j.Collect(ctx, nil); err != nil || res.DeletedPacks != 1 || !res.Unfinished {
+			t.Fatalf("got %v, %v", res, err)
+		}
+		check(t, j.renew(y.ctx))
+		y.settle()
+		y.wantFile(task, "own", noise(1, 40<<10))
+	})
 }

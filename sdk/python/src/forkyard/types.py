@@ -208,6 +208,8 @@ class Collected:
     deleted_bytes: int
     rewritten_bytes: int
     stored_bytes: int
+    #: The garbage was deleted, but the store went away before compaction had ended.
+    unfinished: bool = False
 
 
 @dataclass(frozen=True)
