@@ -19,20 +19,22 @@ func TestWhatAHostDoesNotSoonDestroyGetsATombstone(t *testing.T) {
 			return &api.HostOutcomes{Outcomes: allFailed(req.Ids, api.Errorf(api.Moved, "in use"))}, nil
 		},
 	} {
-		y, ctx := newYard(t), t.Context()
-		box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 2, client.Options{Host: "a"}))[0]
-		a := y.hosts["a"]
-		a.destroying.Store(new(func(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-			if req.IfIdle {
-				return first(ctx, req)
+		t.Run(name, func(t *testing.T) {
+			y, ctx := newYard(t), t.Context()
+			box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 2, client.Options{Host: "a"}))[0]
+			a := y.hosts["a"]
+			a.destroying.Store(new(func(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+				if req.IfIdle {
+					return first(ctx, req)
+				}
+				if !y.record(box).Destroyed {
+					t.Error("the host is told to end it, and it has no tombstone")
+				}
+				return a.each(ctx, req, func(s *ledger.Sandbox) ledger.Commit { return ledger.Commit{By: a.self, Delete: []ledger.Record{s}} })
+			}))
+			if err := box.Destroy(ctx); err != nil || y.record(box) != nil {
+				t.Errorf("got %v, and the record %v", err, y.record(box))
 			}
-			if !y.record(box).Destroyed {
-				t.Errorf("%s: the host is told to end it, and it has no tombstone", name)
-			}
-			return a.each(ctx, req, func(s *ledger.Sandbox) ledger.Commit { return ledger.Commit{By: a.self, Delete: []ledger.Record{s}} })
-		}))
-		if err := box.Destroy(ctx); err != nil || y.record(box) != nil {
-			t.Errorf("%s: got %v, and the record %v", name, err, y.record(box))
-		}
+		})
 	}
 }
