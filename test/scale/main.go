@@ -11,6 +11,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -37,7 +38,7 @@ var (
 	watch    = flag.String("watch", "", "start nothing, and measure a running cluster at these monitors: ROLE=URL,...")
 
 	role   = flag.String("role", "", "be etcd, or the hosts, and drive nothing")
-	listen = flag.String("listen", "", "with -role: etcd's address, or that of the hosts' monitor")
+	listen = flag.String("listen", "", "with -role: the address of its monitor")
 	ports  = flag.Int("ports", 0, "with -role hosts: the first of their ports (default: any)")
 	name   = flag.String("name", "host", "with -role hosts: how their names start")
 	etcd   = flag.String("etcd", "", "with -role hosts: etcd's URLs")
@@ -62,7 +63,7 @@ func run() (err error) {
 	switch *role {
 	case "":
 	case "etcd":
-		return serveEtcd(flag.Arg(0))
+		return serveEtcd(flag.Arg(0), flag.Arg(1))
 	case "hosts":
 		return serveHosts(context.Background(), keys)
 	default:
@@ -77,13 +78,13 @@ func run() (err error) {
 	return withRig(ctx, keys, func(ctx context.Context, r *rig) error { return r.drive(ctx, append([]string{"prepare"}, phases...)) })
 }
 
-func serveEtcd(dir string) error {
-	config := embedded.Config{Listen: *listen, Dir: dir}
+func serveEtcd(address, dir string) error {
+	config := embedded.Config{Listen: address, Dir: dir}
 	if *keyDir != "" {
 		config.Cert, config.Key, config.CA = filepath.Join(*keyDir, wire.CertFile), filepath.Join(*keyDir, wire.KeyFile), filepath.Join(*keyDir, wire.CAFile)
 	}
 	if _, err := embedded.Start(context.Background(), config); err != nil {
 		return err
 	}
-	select {}
+	return http.ListenAndServe(*listen, wire.Monitor(func() error { return nil }))
 }

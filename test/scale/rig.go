@@ -76,7 +76,7 @@ func (r *rig) withOwnRoles(ctx context.Context, keys *wire.Keys, use func(contex
 		return err
 	}
 	defer os.RemoveAll(dir)
-	at, err := freeAddresses(len(roles) + 2)
+	at, err := freeAddresses(len(roles) + 3)
 	if err != nil {
 		return err
 	}
@@ -84,13 +84,13 @@ func (r *rig) withOwnRoles(ctx context.Context, keys *wire.Keys, use func(contex
 	defer running.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	etcd, store, apiKey := "http://"+at[0], filepath.Join(dir, "store"), ""
+	etcd, store, apiKey := "http://"+at[6], filepath.Join(dir, "store"), ""
 	if keys != nil {
-		etcd, apiKey = "https://"+at[0], keys.APIKeys[0]
+		etcd, apiKey = "https://"+at[6], keys.APIKeys[0]
 	}
 	at[1] = strings.Replace(at[1], "127.0.0.2", "127.0.0.3", 1) // the hosts take any ports beside it
 	for i, args := range [][]string{
-		{os.Args[0], "-role", "etcd", "-keys", *keyDir, "-listen", at[0], disk},
+		{os.Args[0], "-role", "etcd", "-keys", *keyDir, "-listen", at[0], at[6], disk},
 		{os.Args[0], "-role", "hosts", "-keys", *keyDir, "-etcd", etcd, "-listen", at[1], "-store", store, "-hosts", strconv.Itoa(*hosts), "-memory", dir},
 		{*forkyard, "gateway", "--keys", *keyDir, "--etcd", etcd, "--monitor", at[2], "--listen", at[4]},
 		{*forkyard, "janitor", "--keys", *keyDir, "--etcd", etcd, "--monitor", at[3], "--listen", at[5], "--name", "janitor", "--store", store},
@@ -103,7 +103,6 @@ func (r *rig) withOwnRoles(ctx context.Context, keys *wire.Keys, use func(contex
 		r.monitors = append(r.monitors, monitor{roles[i], "http://" + at[i]})
 		running.Go(func() { fail(fmt.Errorf("the %s ended: %w", roles[i], cmd.Wait())) })
 	}
-	r.monitors[0].url = etcd
 	if r.yard, err = client.New("http://"+at[4], apiKey, client.WithPatience(patience)); err != nil {
 		return err
 	}
