@@ -13,8 +13,8 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 )
 
-// A host has quickDestroy, and quickDestroyEach for each sandbox, before they get tombstones.
-const quickDestroy, quickDestroyEach = 250 * time.Millisecond, 25 * time.Millisecond
+// A host has quickDestroy, and quickDestroyEach for each sandbox of the round, as all share etcd, before its own get tombstones.
+const quickDestroy, quickDestroyEach, longestQuickDestroy = 250 * time.Millisecond, 25 * time.Millisecond, 15 * time.Second
 
 // destroyRound leaves a tombstone for each sandbox that its host does not soon destroy. Such a sandbox counts
 // as destroyed only once that host has confirmed it, or is fenced.
@@ -42,12 +42,13 @@ func (g *Gateway) destroyIdle(ctx context.Context, records []*ledger.Sandbox, re
 			live[p] = append(live[p], r.ID)
 		}
 	}
+	patience := min(quickDestroy+quickDestroyEach*time.Duration(len(records)), longestQuickDestroy)
 	var mu sync.Mutex
 	gone := map[string]bool{}
 	var hosts sync.WaitGroup
 	for p, ids := range live {
 		hosts.Go(func() {
-			callHosts(ctx, map[*peer][]string{p: ids}, destroyWhileQuick(), "", func(outcomes ...*api.Outcome) {
+			callHosts(ctx, map[*peer][]string{p: ids}, destroyWhileQuick(patience), "", func(outcomes ...*api.Outcome) {
 				outcomes = slices.DeleteFunc(outcomes, func(o *api.Outcome) bool { return o.Failure != nil })
 				mu.Lock()
 				for _, o := range outcomes {
@@ -63,13 +64,13 @@ func (g *Gateway) destroyIdle(ctx context.Context, records []*ledger.Sandbox, re
 }
 
 // destroyWhileQuick returns a call for one host, which is not made again once it has failed.
-func destroyWhileQuick() hostCall {
+func destroyWhileQuick(patience time.Duration) hostCall {
 	var failure atomic.Pointer[error]
 	return func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
 		if err := failure.Load(); err != nil {
 			return nil, *err
 		}
-		ctx, cancel := context.WithTimeout(ctx, quickDestroy+quickDestroyEach*time.Duration(len(batch.Ids)))
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		batch.IfIdle = true
 		res, err := host.Destroy(ctx, batch)
