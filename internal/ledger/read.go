@@ -202,15 +202,15 @@ func (l *Ledger) ListWithTombstones(ctx context.Context, labels map[string]strin
 
 func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, page string, limit int, tombstones bool) (found []*Sandbox, next string, err error) {
 	limit = pageSize(limit)
-	index := ""
+	var index familyIndex
 	if len(labels) > 0 {
-		if index, err = l.rarest(ctx, familyLabelPrefix, labels); err != nil {
+		if index.prefix, err = l.rarest(ctx, familyLabelPrefix, labels); err != nil {
 			return nil, "", err
 		}
 	}
 	// Without an index, how many sandboxes a key holds is learnt on the way.
 	for perKey := GroupSize; len(found) < limit; {
-		ops, end, err := l.nextRanges(ctx, index, page, limit-len(found), perKey)
+		ops, end, err := l.nextRanges(ctx, &index, page, limit-len(found), perKey)
 		if err != nil {
 			return nil, "", err
 		}
@@ -254,27 +254,38 @@ func readUpTo(pairs []kv.Pair) string {
 	return names[last]
 }
 
+// A familyIndex is the families that have a label. etcd walks all the rest to answer a read of a few, so they are read ahead.
+type familyIndex struct {
+	prefix string
+	ahead  []kv.Pair
+	// beyond is how many follow those.
+	beyond int
+}
+
 // nextRanges returns reads of about want sandboxes past the id after, from the
 // families in index or from all. end is an id that follows those reads' ranges,
 // or empty if nothing does.
-func (l *Ledger) nextRanges(ctx context.Context, index, after string, want, perKey int) (ops []kv.Op, end string, err error) {
-	if index == "" {
+func (l *Ledger) nextRanges(ctx context.Context, index *familyIndex, after string, want, perKey int) (ops []kv.Op, end string, err error) {
+	if index.prefix == "" {
 		return []kv.Op{kv.Prefix(sandboxPrefix).After(sandboxPrefix + after).First(want/perKey + GroupSize + 1)}, "", nil
 	}
 	// "~" sorts after every child's number.
-	families := kv.Prefix(index).First(kv.MaxOps - 1)
-	if families.Key = index + Family(after); after == Family(after)+"~" {
-		families = families.After(index + after)
+	families := kv.Prefix(index.prefix).First(kv.MaxOps - 1 + want/16)
+	if families.Key = index.prefix + Family(after); after == Family(after)+"~" {
+		families = families.After(index.prefix + after)
 	}
-	reply, err := l.readOne(ctx, families)
-	if err != nil {
-		return nil, "", err
+	if index.ahead = slices.DeleteFunc(index.ahead, func(p kv.Pair) bool { return p.Key < families.Key }); len(index.ahead) == 0 {
+		reply, err := l.readOne(ctx, families)
+		if err != nil {
+			return nil, "", err
+		}
+		index.ahead, index.beyond = reply.Pairs, reply.Count-len(reply.Pairs)
 	}
 	// Families shrink, so read a few more than could fill the page.
 	room := uint64(want + want/8 + 2*GroupSize)
 	taken := 0
-	for _, p := range reply.Pairs {
-		family := Family(suffix(p.Key, index, 0))
+	for _, p := range index.ahead[:min(len(index.ahead), kv.MaxOps-1)] {
+		family := Family(suffix(p.Key, index.prefix, 0))
 		if taken++; end == family+"~" {
 			continue
 		}
@@ -284,7 +295,7 @@ func (l *Ledger) nextRanges(ctx context.Context, index, after string, want, perK
 			break
 		}
 	}
-	if taken == reply.Count {
+	if taken == len(index.ahead)+index.beyond {
 		end = ""
 	}
 	return ops, end, nil
