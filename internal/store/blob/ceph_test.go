@@ -3,6 +3,7 @@
 package blob
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
