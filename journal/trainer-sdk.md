@@ -10,6 +10,7 @@ snapshots that go with their run. So did 20 MB of stdin. None may cost a plain c
 | **A script that loads the last state, and saves its own** | Each is an ordinary command. It uses only builtins, so it starts no further process. The state is in the sandbox's tmpfs, so a full disk or a `diff` does not see it. |
 
 `eval` numbered lines from the end of its quoted argument, so that is put on one line.
+The first version saved every variable, which undid a fork's `env=`, and wrote over its one file, so a failed save emptied the shell. Now two files take turns.
 
 ## A result's cost
 Init's `wait4` now fills a `rusage`, which rides in the message that it sent anyway. The cgroup's counters would take two more reads for each command, and count background jobs.
@@ -24,7 +25,7 @@ A fork's key is the whole cluster's. Two runs that both chose "step-1" for one s
 
 ## A run's lease
 A time to live on each sandbox would take 300,000 renewals, and ends neither paused sandboxes nor snapshots. So a run is one key, and the janitor acts by label.
-A lapse only pauses, as a preempted trainer looks like a dead one. Removal is a week later, and first marks the run by compare-and-swap, so a renewal either wins or waits for an empty run.
+A lapse only pauses, as a preempted trainer looks like a dead one. With a client's kind of pause, the commands of a trainer that was only slow waited for ever, so it is a host's kind. Removal is a week later, and first marks the run by compare-and-swap, so a renewal either wins or waits for an empty run.
 The SDK renews on a thread of its own: a training step may block the event loop for longer than the lease.
 
 ## Logs after the end
