@@ -60,7 +60,7 @@ func (j *Janitor) tendRuns() func(context.Context) error {
 	}
 }
 
-// pauseRun stops if the run is renewed meanwhile.
+// pauseRun stops if the run is renewed meanwhile. It displaces the sandboxes, so that a trainer that was only slow need not resume them.
 func (j *Janitor) pauseRun(ctx context.Context, run ledger.Run) error {
 	for page := ""; ; {
 		records, next, err := j.ledger.ListSandboxes(ctx, run.Labels(), page, ledger.MaxPage)
@@ -82,7 +82,7 @@ func (j *Janitor) pauseRun(ctx context.Context, run ledger.Run) error {
 		for host, ids := range running {
 			calls.Go(func() error {
 				for ids := range slices.Chunk(ids, pausedTogether) {
-					_, _ = askHost(ctx, j, host, "pauses", apiconnect.HostClient.Pause, &api.HostBatch{Ids: ids}, pauseTimeout) // it is asked again
+					_, _ = askHost(ctx, j, host, "pauses", apiconnect.HostClient.Pause, &api.HostBatch{Ids: ids, Displaces: true}, pauseTimeout) // it is asked again
 				}
 				return nil
 			})

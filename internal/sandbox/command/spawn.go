@@ -163,7 +163,7 @@ func (t *Table) programFor(req *api.ExecRequest) (jail.Command, error) {
 	case req.Shell != "" && req.Script == "":
 		return jail.Command{}, api.Errorf(api.Invalid, "a shell runs a script, and no argv")
 	case req.Shell != "":
-		program.Paths, program.Argv = shells, shellArguments(inShell(req.Shell, u.UID, req.Script))
+		program.Paths, program.Argv = shells, shellArguments(inShell(req, u.UID, t.Spec.Env))
 	case req.Script != "":
 		program.Paths, program.Argv = shells, shellArguments(req.Script)
 	case !strings.Contains(req.Argv[0], "/"):

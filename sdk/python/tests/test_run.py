@@ -84,6 +84,15 @@ def test_a_dead_trainers_run_is_paused_and_then_removed(yard, name):
         assert stranger.info().state == "live"
 
 
+def test_a_command_outlasts_a_lapse(yard, name):
+    with yard.create(labels={"run": name}) as box:
+        command = box.start("while sleep 0.05; do echo; done")
+        pieces = iter(command)
+        next(pieces)
+        die_in(name, keep=3600)
+        until(lambda: next(pieces) and box.info().epoch > 1)
+
+
 async def test_a_lease_is_renewed_while_the_event_loop_is_blocked(name, monkeypatch):
     from forkyard import AsyncClient
     from forkyard._transport import Transport

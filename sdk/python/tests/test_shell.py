@@ -28,6 +28,25 @@ async def test_state_lasts_through_forks_and_pauses(box, bash):
     assert await said(child.shell("other"), "echo $PWD $A") == "/\n"
 
 
+@pytest.mark.parametrize("bash", [True, False])
+async def test_a_forks_variables_reach_it_unless_it_has_set_them(yard, labels, bash):
+    box = await yard.create(labels=labels, env={"SEED": "1", "SET": "1", "not a name": ""})
+    if not bash:
+        await box.exec("rm /usr/bin/bash")
+    await said(box.shell(), "SET=own")
+    (child,) = await (await box.snapshot()).fork(env={"SEED": "2", "SET": "2"})
+    for _ in range(2):
+        assert await said(child.shell(), "printenv SEED SET") == "2\nown\n"
+
+
+async def test_odd_states_lose_nothing(box):
+    shell = box.shell()
+    await said(shell, "shopt -s extglob\nf() { case a in @(b)|a) echo f; esac; }; shopt -u extglob; a-b() { :; }; A=1")
+    await said(shell, "set -o posix")
+    await said(shell, "ulimit -f 0; A=2")
+    assert await said(shell, "f; echo $A; shopt -q extglob || echo off") == "f\n1\noff\n"
+
+
 async def test_bash_keeps_more(box):
     shell = box.shell(env={"GIVEN": "1", "GONE": "2"}, cwd="/tmp", user="nobody")
     await said(shell, "shopt -s extglob\nf() { case $1 in @(a|b)) echo yes; esac; }; declare -A M=([k]=v); unset GONE")

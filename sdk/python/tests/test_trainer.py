@@ -93,6 +93,9 @@ async def test_input_is_streamed(box):
     with pytest.raises(OSError, match="unreadable"):
         await box.exec("cat && touch /whole", stdin=broken())
     assert await box.commands() == [] and (await box.exec("[ -e /whole ]")).exit_code == 1
+    with pytest.raises(OSError, match="unreadable"):
+        await box.exec("cat", stdin=broken(), key="again")
+    assert (await box.exec("cat", stdin=["half", " and half"], key="again")).stdout == "half and half"
 
 
 async def test_a_running_program_sees_that_it_was_forked(box):

@@ -103,8 +103,8 @@ class AsyncClient(Uncopied):
         """Returns a context in which all that this client creates or forks has the label `run=NAME`.
 
         Leaving it destroys every sandbox and snapshot with that label. They are kept for a trainer that enters it
-        again if an exception is raised, if one of them is paused, or if this process is silent for `lease`
-        seconds. The cluster then pauses them all, and removes them after `keep` seconds, a week by default.
+        again if an exception is raised, if a client has paused one of them, or if this process is silent for
+        `lease` seconds. The cluster then pauses them all, and removes them after `keep` seconds, a week by default.
         """
         return AsyncRun(self, name, lease, keep)
 

@@ -100,14 +100,18 @@ class AsyncCommand:
                 return
             offset += len(piece)
 
-    async def _kill_unless(self, fed: Awaitable[None]) -> None:
-        """A command must not take part of its input for all of it, nor wait for the rest for ever."""
+    async def _kill_unless(self, fed: Awaitable[None], has_key: bool) -> None:
+        """A command must not take part of its input for all of it, nor wait for the rest for ever.
+
+        One with a key does wait, as a repeat sends the rest, and would take a kill for its result.
+        """
         try:
             await fed
         except (Unavailable, SandboxLost):
             raise
         except Exception:
-            await self.kill()
+            if not has_key:
+                await self.kill()
             raise
 
     async def _finish_fed(
@@ -119,7 +123,7 @@ class AsyncCommand:
         try:
             await asyncio.wait([feeding, ending], return_when=asyncio.FIRST_COMPLETED)
             if not ending.done():
-                await self._kill_unless(feeding)
+                await self._kill_unless(feeding, "checkKey" in request)
             return await ending
         finally:
             feeding.cancel()

@@ -168,7 +168,7 @@ class AsyncSandbox(Uncopied):
         request = _command(command, timeout, data, key) | _setting(env, cwd, user) | {"unlogged": not logged}
         started = await self._start(request | present(keepStdin=keep_stdin or bool(pieces), pty=window), key)
         if pieces:
-            await started._kill_unless(started._feed(pieces, close=not (keep_stdin or pty)))
+            await started._kill_unless(started._feed(pieces, close=not (keep_stdin or pty)), key is not None)
         return started
 
     async def _start(self, request: Message, key: str | None = None) -> AsyncCommand:
