@@ -138,3 +138,11 @@ func coalesce(refs []pack.Ref) []span {
 	}
 	return spans
 }
+
+// PrefetchUpTo starts to fetch a manifest, and in the same request what was written just before it. For a small save that is
+// all that it has changed, which a start would otherwise find out one level at a time.
+func (c *Cache) PrefetchUpTo(manifest pack.Ref) {
+	const before = 128 << 10
+	manifest.Lead = min(manifest.Lead+before, manifest.Offset, maxRequest)
+	c.PrefetchAround([]pack.Ref{manifest})
+}
