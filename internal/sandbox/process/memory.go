@@ -274,8 +274,9 @@ func (r *restorer) fillAreas(m member, userfault *tracee.Call) ([]chore, error) 
 	if err != nil {
 		return nil, err
 	}
-	if l.early != nil {
-		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, l.early)) })
+	r.spaces[m.Pid] = space
+	if early := l.early.minus(l.patched); early != nil { // prime gives it the others
+		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, early)) })
 	}
 	return chores, r.startPaging(m.Process, space, deltas)
 }
