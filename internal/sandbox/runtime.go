@@ -133,6 +133,7 @@ type Runtime struct {
 	work sync.WaitGroup
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
+	fetches  atomic.Int32 // under way, with their afterthoughts
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed

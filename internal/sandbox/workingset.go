@@ -55,20 +55,28 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	if under, way := rt.fetching.LoadOrStore(key, fetched); way {
 		return under.(*fetch)
 	}
-	rt.cfg.Files.Prefetch(m.Files, slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" }))
+	rt.fetches.Add(1)
+	ofFiles := slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" })
+	rt.cfg.Files.Prefetch(m.Files, ofFiles)
 	go func() {
+		defer rt.fetches.Add(-1)
 		release := sync.OnceFunc(func() { close(fetched.done) })
-		defer release()
 		defer time.AfterFunc(hintTimeout, release).Stop()
-		defer rt.fetching.Delete(key)
 		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 		defer cancel()
 		guesses, err := process.Prefetch(ctx, rt.cfg.Chunks, image, occasion, m.WorkingSet)
 		if err != nil {
 			slog.Debug("cannot prefetch a working set", "err", err)
-			return
+		} else {
+			fetched.guesses.Store(&guesses)
 		}
-		fetched.guesses.Store(&guesses)
+		rt.fetching.Delete(key)
+		release()
+		// A host with nothing else to fetch spends a few megabytes on what the first call is less likely to want.
+		if err == nil && occasion == process.Resuming && rt.fetches.Load() == 1 {
+			rt.cfg.Files.PrefetchSiblings(m.Files, ofFiles)
+			_ = snapshot.Prefetch(ctx, rt.cfg.Chunks, m, process.Scattered(image))
+		}
 	}()
 	return fetched
 }
