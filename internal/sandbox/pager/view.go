@@ -46,7 +46,11 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline, room int) (*View
 	mayBeNear := func(p piece, addr uint64, e entry) bool {
 		return e == entryOf(resident, 0) && p.moved == 0 && filled.has(p, addr)
 	}
-	if err := eachPiece(ctx, selectPages(s.piecesIn([]Range{everything}), mayBeNear), st.compareWritten); err != nil {
+	batches := selectPages(s.piecesIn([]Range{everything}), mayBeNear)
+	if all := slices.Concat(batches...); len(batches) < workers && len(all) > 4*workers { // few pages, but each takes a read
+		batches = slices.Collect(slices.Chunk(all, len(all)/(2*workers)))
+	}
+	if err := readEach(ctx, batches, st.compareWritten); err != nil {
 		return nil, err
 	}
 	v := &View{group: g}
