@@ -1,0 +1,40 @@
+# A cold resume, wait by wait
+
+## Problem
+The bar is 50 ms at p99, until the first answer, with GETs of 2 ms. It took 87 at p50. A profile of the CPU is flat: nothing has over 5%. So we timed every statement on the path, in all four
+processes, beside the store's log. One resume of 119 ms, on four cores of a busy machine, which doubles all but the store's share:
+
+| Ms | |
+|---|---|
+| 14 | Two reads of etcd, and the claim, with the manifest beside it |
+| 17 | The disk: a round of GETs for the top directories, and the overlay |
+| 6 | The jail, where a warm one takes 2.5. The rest is lookups. |
+| 16 | The restore, where a warm one takes 11. It competes with the filling of its base. |
+| 5 | Back to the client, and the command's way there and back |
+| 30 | Six GETs in a row: four pages of the heap, a directory and a file |
+| 29 | The command: 22 lookups, some 30 faults, and the 14 ms that a resident sandbox takes too |
+
+The old benchmark resumes one sandbox again and again, and so it has learnt its working set. After a preemption it has run only on a warm host. `Idle/firstcold` times that, and showed two more GETs in a row.
+One was for the chunk where Python's objects meet its random heap, which is no bargain and so was not guessed. The other was for a page of its own that lay beside a faulting one, which two answers in five meet.
+
+## Steps
+- **The manifest comes with what precedes it,** 128 KiB. For a small save that is its changed directories and nodes. This is the resume bundle with no new object, and nothing for compaction to carry.
+- **A pack's file is made while its GET flies.** Making one took as long as the GET's own overhead, on an ext4 that had just deleted many.
+- **Lookups are rehearsed.** A working set has the names near the top of the tree, absent ones too, as hints with no ranges, which older builds read as before. Deeper names would fill it with whatever the last commands read.
+  The directories are fetched first: a thread that waits behind another's lookup cannot be killed.
+- **A restore maps what the base has of the working set,** beside its last stages. A fork's first answer has 10 faults in place of 21. A waking process has no working set, and goes by the pages that it has written.
+- **The largest guesses get a chunk more at each end.**
+- **Afterwards, a host with nothing else to fetch gets the sandbox's scattered pages,** up to 2 MiB, and the directories beside those that it has read in, up to 512 KiB.
+- A capture reads scattered pages on several threads.
+
+## What lost, or was not built
+- **Guessing less.** Filling on a guess is 5% of all CPU in a pause and a resume. We filled only the chunks with pages that the sandbox had changed. The resume returned 7 ms sooner, and had answered
+  later: 128 and 119 ms against 115 and 114. The pages are needed anyway, and a fault unpacks them one after another.
+- **Locations in the working set,** to fetch all nodes in one round. A node's lead already brings its children, and the one round that is left hides behind the disk and the jail.
+- **Commands' results out of the state.** Reading and decoding them takes 0.9 ms.
+- **One table for a whole restore.** A stop costs about 0.1 ms, so all 28 are 3 ms of a fork's 47 on that machine. The rest of the restore's 10 is work: two clones, a copy-up, the mappings and the copied pages.
+- **A lean command.** Of a `:` of 10.4 ms, the two hops were 3 and bash 5.5, with 1 for its stubs and its `sysinfo`. The table's own work was 0.5, in six places.
+- **Answering a reader before the copy is written** would save 0.2 ms a GET. But an eviction could then be overtaken by the write.
+- **A shorter stop by reading `smaps` first.** Calls wait at the gate meanwhile, so an idle sandbox gains nothing but a better figure.
+
+Five GETs that nobody can guess, the manifest and one round of nodes are 21 ms with their overhead, and a warm fork is 30. So 50 ms needs a warm start of about 20.
