@@ -94,7 +94,6 @@ func ForGateways(keys *Keys, handler http.Handler, offered func() bool) http.Han
 func HandlerOptions(classify func(error) *api.Failure) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxMessage),
-		connect.WithCodec(jsonCodec{}),
 		connect.WithInterceptors(tracing...),
 		connect.WithInterceptors(meter{}, api.Classify(classify)),
 		// Compressing costs more than it saves inside a data centre.
