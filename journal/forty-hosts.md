@@ -6,3 +6,7 @@ One machine cannot say: its OSDs share a disk, and its hosts a kernel.
 
 **The cluster** is `deploy/fleet/40-hosts`, of 80 cores: the gate on a cut needs 40 hosts. Before it, `deploy/fleet/4-hosts` runs for a few minutes,
 to show that the bundle starts on machines that have no registry.
+
+## The rehearsal
+Nine machines were up 43 s after the bundle had arrived. We ran `breadth --tasks 40 --samples 50 --allow-interrupted`. Halfway through the hold one storage machine of five was cut off, and another's disk capped at 4 MiB/s.
+All 9,735 answers were right, 38 were interrupted, and no rollout failed. The pause of 774 sandboxes took 61 s, at that disk's pace: three packs in four had a copy there. The resume took 30 s.

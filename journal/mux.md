@@ -27,6 +27,32 @@ One call at a time, with nothing at the far end, took 1.30, 1.48 and 1.34 ms at 
 **A wrong guess:** that Connect without HTTP would cost the gateway about 100 µs. The prototype's 50 to 80 had no TLS, contexts, metrics or goroutine for each call.
 Of the 238, 22% is allocation, 11% the growth of new goroutines' stacks, 7% the collector and 12% system calls. JSON is 21%, with its share of those.
 
-## After that
-Fewer generators in the SDK took a call from 149 to 88 µs with 4,000 in flight, and from 85 to 55 with Python's collector off. Those are single runs on a busy machine,
-with no socket. Neither that nor growing a call's stack in one step has been timed on the rig.
+## Each later step
+The same rig on another VM, for 6 s. Each row adds one change to the row above, and the rows took turns. Runs of one row differ by up to a third.
+
+| | Calls a second | CPU for a call, µs: Python | Gateway | Host |
+|---|---|---|---|---|
+| Both hops, and a call's stack grown in one step | 5,149; 5,395; 6,833 | 193; 182; 145 | 250; 241; 207 | 184; 165; 140 |
+| Fewer generators in the SDK | 6,960; 7,489; 7,309 | 141; 131; 133 | 223; 228; 229 | 158; 139; 143 |
+| None on a command's way (`_follower.py`) | 7,275; 9,827; 7,429 | 136; 99; 128 | 252; 224; 277 | 155; 122; 152 |
+| A short answer is gathered, and queued once | 10,441; 12,472; 9,603 | 94; 80; 103 | 193; 173; 206 | 121; 105; 131 |
+| Unread answers in pooled pieces | 12,564; 8,591; 8,189 | 78; 115; 120 | 168; 210; 209 | 102; 149; 143 |
+| Output goes straight into JSON (5bc58bcf) | 8,014; 8,921; 9,975 | 124; 108; 98 | 194; 213; 203 | 149; 141; 134 |
+| a9a4533b, which has the SDK's new features too | 9,851; 8,815; 9,754 | 101; 112; 101 | 176; 200; 191 | 121; 136; 133 |
+
+**Both bars are missed:** 10,000 calls narrowly, and 100 µs by far. Only the second and fourth rows gain more than the noise.
+The JSON codec was taken out again. The pooled pieces stay for memory: a stream that has caught up holds no buffer.
+
+**A typed path for `Exec` would probably not reach 100 µs either.** In a profile on a busy machine, Connect on both sides, routing and JSON were about 35% of the gateway.
+40% lay outside the handler: sockets, TLS, the scheduler and the collector. With 400 hosts, few calls share a write.
+In Python the cyclic collector still takes about a quarter at 4,000 in flight. A library should not change its thresholds.
+
+## Calls that wait
+HTTP/2 let a gateway have 8,192 calls open on a host, and the first stream 65,536 more, each with two copies of up to 32 KiB. Now the raw copy goes once it is read,
+and beyond 32 MiB of open requests calls go by HTTP, with its limits.
+
+## Two failures at a load of 300
+Both happen without the stream too.
+- `TestAnOverfullHostMakesProgress` had calls of five minutes. On four cores, with the stream, its longest call takes 36 s. On one core beside a busy loop, ca21a902, which has
+  no stream, fails as it did then: wakes had waited 7,800 s in all for memory, against 7,400. So it needs more than half a core.
+- `test_e2b_first_command_under_a_hold_is_no_timeout` fails whenever [its request is 250 ms late](bug-e2b-first-command.md). That is fixed.

@@ -5,7 +5,6 @@ These commits are in the history through a merge that changed no file. So cherry
 
 | Commits | What | What it still needs |
 |---|---|---|
-| The six up to 91f58522 | One stream between gateway and host, and between Python and gateway. Python makes 6,000 calls a second in place of 1,700, and a gateway takes 0.24 ms for each in place of 0.39. `journal/mux.md` is there. | The whole suites, the faults, and 4cffd5c6 beside it. At a load of 300 `TestAnOverfullHostMakesProgress` failed on it, and once `test_e2b_first_command_under_a_hold_is_no_timeout`; neither cause was shown. 0.1 ms probably needs a typed path for `Exec`. |
 | 1833622c | [Cloned files](cloned-files.md) on XFS: a first write into 512 MiB takes 24 ms in place of 233. | The copy-up, full-disk and fault tests on XFS, and a capture that skips shared blocks. A salvage needs a cut copy-up to read as the inherited file. |
 | The two up to 4a0028c8 | Commands that wait for the disk give way, and CPU time is read only for sandboxes that ran. | Any measurement. |
 
