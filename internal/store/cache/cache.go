@@ -85,6 +85,7 @@ type Cache struct {
 	flights    flights
 	storeReads storeReads
 	peers      peers
+	kept       kept
 	needed     needed
 	damage     damage
 	distance   distance
@@ -131,6 +132,7 @@ func New(cfg Config) (*Cache, error) {
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}
+	c.kept = kept{sweeps: make(chan struct{}, keptSweeps), keepers: map[pack.ID]keeper{}}
 	c.peers.init(memoryBytes)
 	return c, nil
 }
