@@ -58,6 +58,8 @@ func (s forCommands) Network() *api.Network {
 	return s.network
 }
 
+func (s forCommands) TakeServiceHarm() string { return s.services.TakeHarm() }
+
 func (s forCommands) TakeDiskFailure() (failed bool) {
 	for _, d := range []*disk.Disk{s.Disks.current(), s.Disks.spare()} {
 		if d != nil && d.TakeFailure() {

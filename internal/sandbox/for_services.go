@@ -11,8 +11,8 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 // Services has the sandbox's requests to its services.
@@ -38,7 +38,10 @@ func (rt *Runtime) newServiceHost() *service.Host {
 // forServices is a sandbox as package service sees it.
 type forServices struct{ *Sandbox }
 
-func (s forServices) Harm(reason string) { s.commands.Harm(reason) }
+func (s forServices) StopDeadlines(d time.Duration) {
+	time.AfterFunc(d, s.stalls.Begin(stall.Pause, "a request to a service is being sent again"))
+}
+
 func (s forServices) LoseTo(cause error) { s.loseTo(cause) }
 
 func (s forServices) WakeForAnswer(ctx context.Context) bool {
@@ -64,11 +67,4 @@ func (s forServices) listen(r *run) (*os.File, error) {
 		return nil, nil
 	}
 	return r.jail.Network().ListenForServices()
-}
-
-// reviewPause is for a resume. To a process that waits for a service, the wall clock's leap is only a slow answer, unless it gives up for it.
-func (s forServices) reviewPause(state *State) {
-	if deadline, ok := state.Agenda.GetWallDeadlines()[process.Askers]; ok && deadline <= time.Now().UnixNano() {
-		s.services.MarkOverdue()
-	}
 }

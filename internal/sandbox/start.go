@@ -100,7 +100,6 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.commands = s.newTable(state.Commands, opts.Child && !own)
 	s.services = rt.services.NewTable(forServices{s}, s.id, s.spec.Services, state.Requests, opts.Child)
 	if !opts.Child {
-		forServices{s}.reviewPause(state)
 		s.jobs.reviewDisplacement(opts.Displaced, state.Commands)
 	}
 	s.gate.TryAcquire(wholeGate)

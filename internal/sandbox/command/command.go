@@ -59,6 +59,8 @@ type Sandbox interface {
 	Inherited() int64
 	// TakeDiskFailure reports whether the kernel has told a program of one since the last call.
 	TakeDiskFailure() bool
+	// TakeServiceHarm is service.Table.TakeHarm.
+	TakeServiceHarm() string
 	// LostMemory says why its processes are gone for good, if they are.
 	LostMemory() error
 	// LoseTo ends it after a panic.

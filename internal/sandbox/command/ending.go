@@ -311,7 +311,7 @@ func (t *Table) endLocked(c *command) {
 		c.Exit.Code = 128 + c.Exit.Signal
 	}
 	t.reviewForksLocked(c.StartedNs)
-	t.reviewDiskLocked()
+	t.reviewHarmLocked()
 	t.reviewAlarmsLocked(c)
 	c.Exit.Stalled = c.stalled()
 	if len(t.marks) > 0 {

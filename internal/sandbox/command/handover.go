@@ -101,7 +101,7 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 	if err := t.awaitTransfersLocked(ctx); err != nil {
 		return nil, nil, err
 	}
-	t.reviewDiskLocked()
+	t.reviewHarmLocked()
 	saved = &CommandTable{
 		Owner: t.ID, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks), OwedNs: int64(t.debt.left(t.now())),

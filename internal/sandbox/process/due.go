@@ -135,22 +135,15 @@ func (c *capture) busySessions() (sessions []uint32) {
 	return sessions
 }
 
-// Askers stands in Pending.WallDeadlines for the processes that have a request open to a service. They count for no session.
-const Askers = 1<<32 - 1
-
 // wallDeadlines is for Pending.WallDeadlines.
 func (c *capture) wallDeadlines() map[uint32]int64 {
 	byPID := map[int32]*state.Process{}
 	deadlines := map[uint32]int64{}
-	askers := c.state.Files.Askers()
+	askers := c.state.Files.Askers() // to them a pause is a slow answer, and package service reports it if they give up
 	note := func(pid int32, deadline int64) {
-		for p := byPID[pid]; p != nil && deadline != 0; p = byPID[p.Parent] {
-			key := uint32(p.Session)
-			if askers[pid] {
-				key = Askers
-			}
-			if first, ok := deadlines[key]; !ok || deadline < first {
-				deadlines[key] = deadline
+		for p := byPID[pid]; p != nil && deadline != 0 && !askers[pid]; p = byPID[p.Parent] {
+			if first, ok := deadlines[uint32(p.Session)]; !ok || deadline < first {
+				deadlines[uint32(p.Session)] = deadline
 			}
 		}
 	}

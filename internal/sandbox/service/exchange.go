@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,16 +41,22 @@ type exchange struct {
 	life    context.Context
 	cancel  context.CancelFunc
 	request *message
+	// delayed says that the program has waited longer than it would have for the service itself.
+	delayed atomic.Bool
+	// These belong to its goroutine.
+	silentSince, excusedUntil time.Time
 
 	// The rest is guarded by table.mu.
 	file    *os.File // nil while the sandbox is parked
 	started bool
-	// answer is nil until it is whole, and sent is how much of it has been passed on.
+	// answer is nil until it is whole.
 	answer                         *message
-	sent                           uint64
 	continued, answering, answered bool
-	// overdue is set by MarkOverdue.
-	overdue bool
+	// streaming is as in OpenRequest, and only its goroutine sets it. reviewed says that its being given up has been reported.
+	streaming, reviewed bool
+	// triedAt is when the try under way began, or else waited is how long the last one took.
+	triedAt time.Time
+	waited  time.Duration
 	// resend ends the try that is under way, or the wait for the next, at the service of that name.
 	name    string
 	resend  context.CancelFunc
@@ -66,6 +73,7 @@ func (x *exchange) startLocked() {
 func (x *exchange) endLocked() {
 	t := x.table
 	x.cancel()
+	x.reviewCloseLocked()
 	t.open = slices.DeleteFunc(t.open, func(other *exchange) bool { return other == x })
 	t.host.connections.Add(-1)
 	if x.answered {
@@ -167,20 +175,14 @@ func (x *exchange) awaitClose() {
 	for x.read(func([]byte) {}) == nil {
 		time.Sleep(floodPause)
 	}
-	x.table.mu.Lock()
-	harmed := x.overdue && !x.answering
-	x.table.mu.Unlock()
-	if harmed {
-		x.table.sandbox.Harm("a program gave up a request to a service, after a pause had passed a time on the wall clock that it was waiting for")
-	}
 }
 
 func (x *exchange) deliver() {
 	for done := false; !done; {
-		piece := x.answer.Read(x.sent)
-		lost := piece == nil && x.sent < x.answer.End()
+		piece := x.answer.Read(x.answer.sent)
+		lost := piece == nil && x.answer.sent < x.answer.End()
 		if lost && x.life.Err() == nil {
-			x.table.sandbox.Harm(errLost.Error())
+			x.table.noteHarm(errLost.Error())
 		}
 		err := x.use(unix.POLLOUT, func(fd int) error {
 			if lost {
@@ -191,10 +193,10 @@ func (x *exchange) deliver() {
 				if err != nil {
 					return err
 				}
-				x.sent, x.answering = x.sent+uint64(n), true
+				x.answer.sent, x.answering = x.answer.sent+uint64(n), true
 				x.request.drop()
 			}
-			if done = x.sent == x.answer.End(); !done {
+			if done = x.answer.sent == x.answer.End(); !done {
 				return nil
 			}
 			x.answered = true

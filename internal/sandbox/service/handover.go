@@ -53,43 +53,50 @@ func (t *Table) Streams() map[uint64]*os.File {
 	return streams
 }
 
-// Flowing reports whether bytes would move if the table were not held.
+// Flowing reports whether bytes would move if the table were not held, or are about to.
 func (t *Table) Flowing() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.open, func(x *exchange) bool {
-		return hostend.Ready(x.file, unix.POLLIN) || x.answer != nil && !x.answered && hostend.Ready(x.file, unix.POLLOUT)
+		beating := x.streaming && x.answer == nil && x.trouble == ""
+		return beating || hostend.Ready(x.file, unix.POLLIN) || x.answer != nil && !x.answered && hostend.Ready(x.file, unix.POLLOUT)
 	})
 }
 
 // Save returns the open requests of a held table. leaves says that it is for a pause, which also keeps the answers that have come.
 func (t *Table) Save(ctx context.Context, leaves bool) ([]*OpenRequest, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	var saved []*OpenRequest
+	copies := map[*[]byte]*message{}
+	t.mu.Lock()
 	for _, x := range t.open {
-		s := &OpenRequest{Stream: x.stream, Id: x.id, Continued: x.continued, Answering: x.answering}
-		var err error
+		s := &OpenRequest{Stream: x.stream, Id: x.id, Continued: x.continued, Answering: x.answering, Streaming: x.streaming, WaitedNs: int64(x.waited)}
+		if !x.triedAt.IsZero() {
+			s.WaitedNs = int64(time.Since(x.triedAt))
+		}
 		if !x.answering {
-			s.Request, err = rest(ctx, x.request, 0)
+			copies[&s.Request] = x.request
 		}
-		if err == nil && x.answer != nil && (x.answering || leaves) {
-			s.Answer, err = rest(ctx, x.answer, x.sent)
-		}
-		if err != nil {
-			return nil, err
+		if x.answer != nil && (x.answering || leaves) {
+			copies[&s.Answer] = x.answer
 		}
 		saved = append(saved, s)
+	}
+	t.mu.Unlock()
+	for to, m := range copies {
+		var err error
+		if *to, err = rest(ctx, m); err != nil {
+			return nil, err
+		}
 	}
 	return saved, nil
 }
 
-func rest(ctx context.Context, m *message, from uint64) ([]byte, error) {
-	size := m.End() - from
+func rest(ctx context.Context, m *message) ([]byte, error) {
+	size := m.End() - m.sent
 	if err := budget.Spend(ctx, int(size)); err != nil {
 		return nil, err
 	}
-	data := m.Copy(from, m.End())
+	data := m.Copy(m.sent, m.End())
 	if uint64(len(data)) != size {
 		return nil, api.Errorf(api.Unavailable, "it cannot be captured until a request has ended: %v", errLost)
 	}
@@ -140,7 +147,7 @@ func (t *Table) Close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, x := range slices.Clone(t.open) {
-		x.overdue = false
+		x.reviewed = true // it is not the program that gives up
 		x.endLocked()
 	}
 }
@@ -179,7 +186,7 @@ func (t *Table) acceptLocked() error {
 	case len(t.open) >= maxConnections:
 		reset(file)
 	case len(t.open) >= fewConnections && t.host.connections.Load() >= maxHostConnections:
-		go t.sandbox.Harm("its host had too many connections with services, and reset one")
+		t.harm = "its host had too many connections with services, and reset one"
 		reset(file)
 	default:
 		x := t.addLocked(t.lastStream + 1)

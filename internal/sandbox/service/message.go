@@ -19,6 +19,8 @@ type message struct {
 	*spool.Buffer
 	table   *Table
 	counted atomic.Int64
+	// sent is how much of an answer has been passed on.
+	sent uint64
 }
 
 func (t *Table) newMessage() *message { return &message{Buffer: t.host.spool.NewBuffer(0), table: t} }

@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
@@ -60,61 +62,77 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 	t := x.table
 	t.waiting.Add(1)
 	defer t.waiting.Add(-1)
+	if x.silentSince = time.Now().Add(-x.waited); x.waited > 0 { // before it was saved
+		x.lose(x.waited)
+	}
 	var failingSince time.Time
-	for delay := firstRetry; x.life.Err() == nil; delay = min(2*delay, longestRetry) {
-		req, err := x.parse(nil)
-		if err != nil {
-			return nil, err
-		}
-		name := strings.ToLower((&url.URL{Host: req.Host}).Hostname())
+	for delay := firstRetry; ; delay = min(2*delay, longestRetry) {
 		ctx, resend := context.WithCancel(x.life)
-		t.mu.Lock()
-		service := t.services[name]
-		x.name, x.resend = name, resend
-		t.mu.Unlock()
-		if err := x.address(req, service, bodyBytes); err != nil {
-			return nil, err
-		}
 		forget := t.host.onReset(resend)
-		answer, err := x.try(ctx, req, service)
+		answer, err := x.try(ctx, resend, bodyBytes)
 		forget()
-		if err == nil {
+		cut := ctx.Err() != nil || errors.Is(err, errFenced) // for a new address or a fence, which is not the service's failure
+		switch {
+		case err == nil:
 			tries.WithLabelValues("answered").Inc()
 			return answer, nil
-		} else if ctx.Err() != nil || errors.Is(err, errFenced) {
+		case cut:
 			tries.WithLabelValues("cut").Inc()
-			resend()
-		} else {
+			failingSince, delay = time.Time{}, firstRetry
+		default:
 			tries.WithLabelValues("failed").Inc()
-			if err = fmt.Errorf("the service %q: %w", name, err); failingSince.IsZero() {
-				failingSince = time.Now()
-			}
-			if isFinal(err) || time.Since(failingSince) >= t.host.patience {
+			if failingSince = cmp.Or(failingSince, time.Now()); isFinal(err) || time.Since(failingSince) >= t.host.patience {
 				return nil, err
 			}
-			t.mu.Lock()
-			x.trouble = err.Error()
-			t.mu.Unlock()
+		}
+		if x.life.Err() != nil {
+			return nil, err
+		}
+		if _, away := errors.AsType[unreachable](err); cut || away {
+			x.lose(x.waited + delay)
 		}
 		select {
 		case <-time.After(delay):
-			resend()
-		case <-ctx.Done(): // for a new address or a fence, neither of which is the service's failure
+		case <-ctx.Done():
 			failingSince, delay = time.Time{}, firstRetry
 		}
+		resend()
 	}
-	return nil, x.life.Err()
+}
+
+// try sends the request once, and returns the answer as the program is to get it.
+func (x *exchange) try(ctx context.Context, resend context.CancelFunc, bodyBytes int64) (answer *message, err error) {
+	t := x.table
+	req, err := x.parse(nil)
+	if err != nil {
+		return nil, err
+	}
+	t.mu.Lock()
+	x.name, x.resend, x.triedAt = strings.ToLower((&url.URL{Host: req.Host}).Hostname()), resend, time.Now()
+	service := t.services[x.name]
+	t.mu.Unlock()
+	if err = x.address(req, service, bodyBytes); err == nil {
+		answer, err = x.send(ctx, req, service)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if x.waited, x.triedAt, x.trouble = time.Since(x.triedAt), (time.Time{}), ""; err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("the service %.80q: %w", x.name, err)
+		x.trouble = err.Error()
+	}
+	return answer, err
 }
 
 func isFinal(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted || errors.Is(err, ErrForbidden) || errors.Is(err, errTooLarge)
+	_, refused := errors.AsType[refusal](err)
+	return untrusted || refused || errors.Is(err, errLost) || errors.Is(err, ErrForbidden) || errors.Is(err, errTooLarge)
 }
 
 // address turns the program's request into one for the service.
 func (x *exchange) address(req *http.Request, service *api.Service, bodyBytes int64) error {
 	if service == nil {
-		return refusal{http.StatusMisdirectedRequest, fmt.Errorf("the sandbox has no service %.80q", req.Host)}
+		return refusal{http.StatusMisdirectedRequest, errors.New("the sandbox has no service of that name")}
 	}
 	// TRACE would show the secret headers.
 	if method := strings.ToUpper(req.Method); method == http.MethodTrace || method == http.MethodConnect || req.ProtoMajor != 1 {
@@ -137,6 +155,7 @@ func (x *exchange) address(req *http.Request, service *api.Service, bodyBytes in
 		req.Body = http.NoBody
 	}
 	dropHopByHop(req.Header)
+	req.Header.Del("Accept-Encoding")             // a compressed stream could not be kept alive
 	req.Header.Set("User-Agent", req.UserAgent()) // or Go's would stand in for none
 	for name, value := range service.Headers {
 		req.Header.Set(name, value)
@@ -152,9 +171,11 @@ func dropHopByHop(header http.Header) {
 	}
 }
 
-// try sends req once, and returns the answer as the program is to get it.
-func (x *exchange) try(ctx context.Context, req *http.Request, service *api.Service) (*message, error) {
+func (x *exchange) send(ctx context.Context, req *http.Request, service *api.Service) (*message, error) {
 	host := x.table.host
+	late := time.AfterFunc(tolerated, func() { x.delayed.Store(true) })
+	defer late.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { late.Stop() }})
 	for host.cfg.Fenced() && ctx.Err() == nil {
 		time.Sleep(fencePoll)
 	}
@@ -169,9 +190,8 @@ func (x *exchange) try(ctx context.Context, req *http.Request, service *api.Serv
 	if path, within := strings.CutPrefix(res.Header.Get("Location"), strings.TrimSuffix(service.Url, "/")+"/"); within {
 		res.Header.Set("Location", "http://"+x.name+"/"+path)
 	}
-	res.ProtoMajor, res.ProtoMinor, res.Close = 1, req.ProtoMinor, true
 	answer := x.table.newMessage()
-	if err = res.Write(answer); err == nil && answer.Start() > 0 {
+	if err = x.holdBack(res, answer); err == nil && answer.Start() > 0 {
 		err = errLost
 	}
 	if err != nil {
@@ -187,7 +207,11 @@ func (x *exchange) explain(err error) *message {
 	if r, ok := errors.AsType[refusal](err); ok {
 		status = r.status
 	} else if _, ok := errors.AsType[unreachable](err); (ok || errors.Is(err, errLost)) && x.life.Err() == nil {
-		x.table.sandbox.Harm("a request could not be sent: " + err.Error())
+		x.table.noteHarm("a request could not be sent: " + err.Error())
+	}
+	answer := x.table.newMessage()
+	if x.streaming { // it is too late for a status, so the stream breaks off
+		return answer
 	}
 	text := "forkyard: " + err.Error() + "\n"
 	res := &http.Response{
@@ -196,7 +220,6 @@ func (x *exchange) explain(err error) *message {
 	}
 	var whole bytes.Buffer
 	_ = res.Write(&whole) // from memory to memory
-	answer := x.table.newMessage()
 	answer.fill(whole.Bytes())
 	return answer
 }

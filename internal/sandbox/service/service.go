@@ -101,8 +101,8 @@ func (h *Host) onReset(f func()) (forget func() bool) {
 type Sandbox interface {
 	// WakeForAnswer makes it resident, or says that it is not for now.
 	WakeForAnswer(context.Context) (resident bool)
-	// Harm keeps what it is doing from being scored.
-	Harm(reason string)
+	// StopDeadlines keeps that much time, from now, off its commands' deadlines.
+	StopDeadlines(time.Duration)
 	// LoseTo ends it for a panic.
 	LoseTo(cause error)
 }
@@ -122,6 +122,8 @@ type Table struct {
 	open       []*exchange
 	lastStream uint64
 	held       bool
+	// harm is for TakeHarm.
+	harm string
 	// released is closed, and replaced, when the table ceases to be held.
 	released chan struct{}
 }
@@ -134,7 +136,7 @@ func (h *Host) NewTable(sandbox Sandbox, id string, services map[string]*api.Ser
 		if !child {
 			x.id = s.Id
 		}
-		x.continued, x.answering = s.Continued, s.Answering
+		x.continued, x.answering, x.streaming, x.waited = s.Continued, s.Answering, s.Streaming, time.Duration(s.WaitedNs)
 		x.request.fill(s.Request)
 		if s.Answering || len(s.Answer) > 0 && !child {
 			x.answer = t.newMessage()
@@ -184,13 +186,4 @@ func (t *Table) Open() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.open, func(x *exchange) bool { return !x.answered })
-}
-
-// MarkOverdue says that a program which gives up one of the open requests may do so for a pause's sake.
-func (t *Table) MarkOverdue() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, x := range t.open {
-		x.overdue = true
-	}
 }

@@ -22,11 +22,10 @@ type program struct {
 	*Table
 	t      *testing.T
 	client *http.Client
-	harmed atomic.Bool
 }
 
 func (*program) WakeForAnswer(context.Context) bool { return false }
-func (p *program) Harm(string)                      { p.harmed.Store(true) }
+func (*program) StopDeadlines(time.Duration)        {}
 func (p *program) LoseTo(cause error)               { p.t.Error(cause) }
 
 func must[T any](value T, err error) T {
@@ -84,7 +83,7 @@ func TestABrokenAnswerIsAskedForAgainUntilPatienceEnds(t *testing.T) {
 	})
 	impatient := start(t, 0, httptest.NewServer(breaksTwice))
 	impatient.expect("POST", "/", "x", 502, "unexpected EOF")
-	if impatient.harmed.Load() {
+	if impatient.TakeHarm() != "" {
 		t.Error("a request that breaks the service has earned an excuse")
 	}
 	start(t, time.Hour, httptest.NewServer(breaksTwice)).expect("POST", "/", "x", 200, "whole")
@@ -92,7 +91,7 @@ func TestABrokenAnswerIsAskedForAgainUntilPatienceEnds(t *testing.T) {
 
 func TestAnUntrustedServerIsSentNothing(t *testing.T) {
 	p := start(t, time.Hour, httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it was asked") })))
-	if p.expect("GET", "/", "", 502, "certificate"); !p.harmed.Load() {
+	if p.expect("GET", "/", "", 502, "certificate"); p.TakeHarm() == "" {
 		t.Error("that would be scored")
 	}
 }

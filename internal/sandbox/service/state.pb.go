@@ -35,7 +35,11 @@ type OpenRequest struct {
 	Continued bool   `protobuf:"varint,4,opt,name=continued,proto3" json:"continued,omitempty"`
 	Answer    []byte `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	// Some of the answer has been passed on. The request is then left out.
-	Answering     bool `protobuf:"varint,6,opt,name=answering,proto3" json:"answering,omitempty"`
+	Answering bool `protobuf:"varint,6,opt,name=answering,proto3" json:"answering,omitempty"`
+	// It has had the head of a stream of events, and comments.
+	Streaming bool `protobuf:"varint,7,opt,name=streaming,proto3" json:"streaming,omitempty"`
+	// For how long the try that was under way had lasted.
+	WaitedNs      int64 `protobuf:"varint,8,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,18 +116,34 @@ func (x *OpenRequest) GetAnswering() bool {
 	return false
 }
 
+func (x *OpenRequest) GetStreaming() bool {
+	if x != nil {
+		return x.Streaming
+	}
+	return false
+}
+
+func (x *OpenRequest) GetWaitedNs() int64 {
+	if x != nil {
+		return x.WaitedNs
+	}
+	return 0
+}
+
 var File_internal_sandbox_service_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_service_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/sandbox/service/state.proto\x12\x10forkyard.sandbox\"\xa3\x01\n" +
+	"$internal/sandbox/service/state.proto\x12\x10forkyard.sandbox\"\xde\x01\n" +
 	"\vOpenRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\x12\x1c\n" +
 	"\tcontinued\x18\x04 \x01(\bR\tcontinued\x12\x16\n" +
 	"\x06answer\x18\x05 \x01(\fR\x06answer\x12\x1c\n" +
-	"\tanswering\x18\x06 \x01(\bR\tansweringB7Z5github.com/forkyard/forkyard/internal/sandbox/serviceb\x06proto3"
+	"\tanswering\x18\x06 \x01(\bR\tanswering\x12\x1c\n" +
+	"\tstreaming\x18\a \x01(\bR\tstreaming\x12\x1b\n" +
+	"\twaited_ns\x18\b \x01(\x03R\bwaitedNsB7Z5github.com/forkyard/forkyard/internal/sandbox/serviceb\x06proto3"
 
 var (
 	file_internal_sandbox_service_state_proto_rawDescOnce sync.Once

@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import queue
+import re
 import select
 import socket
 import struct
@@ -52,6 +53,8 @@ class Call(BaseHTTPRequestHandler):
         with contextlib.suppress(OSError):
             self.send_response_only(200)
             self.send_header("Transfer-Encoding", "chunked")
+            if self.path == "/events":
+                self.send_header("Content-Type", "text/event-stream; charset=utf-8")
             self.end_headers()
             if self.path == "/echo":
                 self.server.echoed.append((self.ids[1], hashlib.sha1(self.body).digest()))
@@ -203,6 +206,48 @@ def test_the_wall_clocks_leap_is_a_slow_answer(yard, model, then):
             command.wait()
 
 
+def test_a_deadline_stops_for_the_time_that_a_pause_has_wasted(yard, model):
+    box = yard.create(services={"model": OLD})
+    command = box.start(ASK)
+    model.next()
+    time.sleep(3)
+    (child,) = box.snapshot().fork()
+    again = model.next()
+    time.sleep(3)
+    again.rest.put(b"answer")
+    assert child.command(command.id).wait().stalled_by["pause"] > 2
+
+
+def test_giving_up_a_request_that_we_have_delayed_is_not_scored(yard, model):
+    box = yard.create(services={"model": OLD, "away": NEW})
+    for url in "http://away", "http://model":  # the second's first bytes are held back
+        command = box.start(f"curl {url}")
+        until(lambda: box.info().usage.warnings or not model.calls.empty(), "a try", every=0.05)
+        time.sleep(3)
+        command.kill()
+        with pytest.raises(Interrupted, match="gave up a request"):
+            command.wait()
+        with contextlib.suppress(Interrupted):
+            box.exec("true")
+
+
+def test_a_stream_that_is_held_back_is_kept_alive(yard, model):
+    box = yard.create(services={"model": OLD})
+    command = box.start("curl -sSN -o /got http://model/events && cat /got")
+
+    def stream_until_heard(call, beats):
+        while box.exec(f"[ $(grep -c : /got) -ge {beats} ]").exit_code:
+            call.chunk(b"x")
+
+    stream_until_heard(model.next(), 2)
+    box.pause()
+    box.resume()
+    again = model.next()
+    stream_until_heard(again, 5)
+    again.rest.put(b"answer")
+    assert re.fullmatch(r"(:\n\n)+8000 x*answer", command.wait().stdout)
+
+
 ECHOES = """
 import http.client, os, random, threading, time
 def ask():
@@ -302,7 +347,7 @@ def test_bad_requests_are_the_programs_own(yard, model):
     assert status('-H "Long: $(printf %070000d 0)" http://model') == 400
     assert status("-T /large http://model") == 413
     assert model.calls.empty()
-    asking = box.start(ASK)
+    asking = box.start("curl http://model/events")
     call = model.next()
     asking.kill()
     until(call.is_cut, "the model to be spared the rest")
