@@ -19,7 +19,7 @@ const ToEnd = -1
 // Store holds objects under slash-separated names. A name is only ever given one content, which makes every call
 // safe to repeat. Calls ride out passing faults themselves, until ctx ends or the store has been away for minutes.
 type Store interface {
-	// Put returns once the object is durable. Nobody ever sees a part of it. data must never change afterwards.
+	// Put returns once the object is durable. Nobody ever sees a part of it. It does not keep data.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns n bytes from off, or fewer if the object ends first.
 	Get(ctx context.Context, name string, off, n int64) ([]byte, error)
