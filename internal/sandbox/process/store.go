@@ -12,6 +12,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -155,11 +156,11 @@ func readScattered(ctx context.Context, pid int, where pages, data []byte) error
 
 // writeOffloaded stores the pages of a view that are not in the process.
 func (s *store) writeOffloaded(e *snapshot.BlobEditor, view *pager.View, gathers bool) error {
+	group, ctx := errgroup.WithContext(s.ctx)
 	readers := 3
 	if s.stages() { // they compress too
-		readers = 8
+		readers, ctx = 8, pagecache.InBulk(ctx)
 	}
-	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(readers)
 	for part := range pages(view.Offloaded).batches(bufferSize, maxIovecs) {
 		group.Go(func() error {
