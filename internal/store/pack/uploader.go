@@ -67,6 +67,9 @@ func NewSharedUploader(store blob.Store, upload UploadID, keep func(ID, []byte))
 // Grow lets a large upload make large packs, which are not kept: a cloud's store limits requests, and not bytes. Call it before any Add.
 func (u *Uploader) Grow() { u.grows = true }
 
+// IsQuick reports whether the store has taken the last pack quickly. It is false before the first.
+func (u *Uploader) IsQuick() bool { return u.quick.Load() }
+
 // Add implements Sink.
 func (u *Uploader) Add(ctx context.Context, _ chunk.Hash, data []byte) (Location, error) {
 	if err := checkSize(data); err != nil {
