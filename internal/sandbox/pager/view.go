@@ -3,6 +3,8 @@ package pager
 import (
 	"context"
 	"slices"
+
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 // A View is a process's paged memory at the moment of a capture. It stays readable while the process runs on.
@@ -118,6 +120,9 @@ func (st *Stopped) compareWritten(_ context.Context, b batch) error {
 	st.space.commit(slices.DeleteFunc(changes, func(c change) bool { return !c.near() }))
 	return err
 }
+
+// InBulk is for the Reads of a pause, which take their turns at the disk apart from those of faults.
+func InBulk(ctx context.Context) context.Context { return pagecache.InBulk(ctx) }
 
 // Read copies Offloaded pages into data, end to end.
 func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {

@@ -12,7 +12,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/pack"
-	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -159,7 +158,7 @@ func (s *store) writeOffloaded(e *snapshot.BlobEditor, view *pager.View, gathers
 	group, ctx := errgroup.WithContext(s.ctx)
 	readers := 3
 	if s.stages() { // they compress too
-		readers, ctx = 8, pagecache.InBulk(ctx)
+		readers, ctx = 8, pager.InBulk(ctx)
 	}
 	group.SetLimit(readers)
 	for part := range pages(view.Offloaded).batches(bufferSize, maxIovecs) {
