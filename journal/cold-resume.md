@@ -27,6 +27,27 @@ One was for the chunk where Python's objects meet its random heap, which is no b
 - **Afterwards, a host with nothing else to fetch gets the sandbox's scattered pages,** up to 2 MiB, and the directories beside those that it has read in, up to 512 KiB.
 - A capture reads scattered pages on several threads.
 
+## All together
+`BenchmarkIdle`, seed 4117, 40 rounds, three runs in turn. Five clusters ran at once on an idle AMD EPYC of 32 cores, each on 5. The machine was a quarter slower in the third pair.
+0ccdb5a1 also has fewer trips to etcd, and the stream between gateway and host.
+
+| Ms, until answered | 6228bacc | 0ccdb5a1 |
+|---|---|---|
+| First cold resume, p50 | 81, 79, 101 | 70, 70, 81 |
+| ... slowest | 105, 109, 120 | 80, 83, 97 |
+| Repeated cold resume, p50 | 90, 89, 102 | 73, 76, 88 |
+| ... slowest | 122, 122, 119 | 88, 92, 112 |
+| Parked, p50 | 36, 37, 45 | 34, 36, 46 |
+| Resident, p50 | 13.5, 12.9, 16.9 | 13.9, 15.2, 15.8 |
+| Fork 1 | 35, 35, 44 | 34, 35, 43 |
+| Fork 16 | 116, 120, 149 | 118, 109, 145 |
+| ... CPU of each, in native `bash -c :` | 29.6, 30.4, 29.9 | 27.7, 28.2, 27.2 |
+| Snapshot stopped, p50 | 16.4, 15.2, 18.6 | 14.2, 14.3, 17.8 |
+| ... acknowledged | 73, 71, 86 | 68, 68, 84 |
+| `:` | 6.3, 6.3, 7.7 | 6.0, 6.1, 8.4 |
+
+**Every bar is missed,** and only the cold resume has moved much.
+
 ## What lost, or was not built
 - **Guessing less.** Filling on a guess is 5% of all CPU in a pause and a resume. We filled only the chunks with pages that the sandbox had changed. The resume returned 7 ms sooner, and had answered
   later: 128 and 119 ms against 115 and 114. The pages are needed anyway, and a fault unpacks them one after another.
@@ -37,4 +58,4 @@ One was for the chunk where Python's objects meet its random heap, which is no b
 - **Answering a reader before the copy is written** would save 0.2 ms a GET. But an eviction could then be overtaken by the write.
 - **A shorter stop by reading `smaps` first.** Calls wait at the gate meanwhile, so an idle sandbox gains nothing but a better figure.
 
-Five GETs that nobody can guess, the manifest and one round of nodes are 21 ms with their overhead, and a warm fork is 30. So 50 ms needs a warm start of about 20.
+Five GETs that nobody can guess, the manifest and one round of nodes are 21 ms with their overhead, and a warm fork is 35. So 50 ms at p99 needs a warm start of about 20.

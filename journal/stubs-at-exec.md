@@ -111,4 +111,5 @@ The gate comes before the plan: a start that waited for a turn behind one that w
 A program under `strace` or gdb has a tracer already. That one is stopped, and made to open the file and write. This fails if it is traced too, or has no `/proc`; such a program joins KN-32.
 
 A restore follows lists of robust locks on its tracer's thread there, as they may lead through `PROT_NONE`. That has no test.
+Captures and offloads read pages on other threads too, so there a written page that was `PROT_NONE` failed them with `EIO`. Such a batch is now read again by the tracer. `make stock` has its test, which was seen to fail.
 The refusal was seen by hand, with `BOOT=proc_mem.force_override=never test/stock/guest.sh`. `TestSandbox`, the tests of debuggers and freezes, and `TestStubsAtAStart` (eight times, under the race detector) passed with the probe forced to fail.

@@ -10,7 +10,7 @@ These commits are in the history through a merge that changed no file. So cherry
 
 ## Starts
 - The restorer is not one table: a small start still has about 28 ptrace stops. [restore-plans.md](restore-plans.md) and [overlapping-waits.md](overlapping-waits.md) have the profiles.
-- Not built: the resume bundle, the lean command, the short stop, fewer trips to etcd, and `checkpoint`. Guessing less comes first, as filling ahead is 14% of the daemon's CPU in a pause and a cold resume.
+- Not built: the lean command, the short stop, and `checkpoint`. [cold-resume.md](cold-resume.md) says what each could gain. A fork waits a fifth of its time for etcd before its restore begins.
 - A first write to a file that anybody has open stops all threads. That is a sixth of the CPU of a browser's fork.
 - About one `git status` in five is cold, with and without warm branches. We do not know why.
 - `make torture`, the long `make parity` and most of ZDTM have not run on the new restorer.
