@@ -186,7 +186,8 @@ func (c *call) Read(p []byte) (int, error) {
 		c.changed.Wait()
 	}
 	n := c.unread.read(p)
-	if c.owed += n; c.owed >= window/4 && c.err == nil {
+	// Credit comes for each piece, as a host takes a caller who reads none for some seconds for a stuck one.
+	if c.owed += n; c.owed >= maxBody && c.err == nil {
 		c.conn.send(credit, c.number, binary.BigEndian.AppendUint32(nil, uint32(c.owed)))
 		c.owed = 0
 	}

@@ -134,6 +134,20 @@ func TestACallThatIsNotReadStopsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestASlowReaderIsNotTakenForAStuckOne(t *testing.T) {
+	beyond := make(chan struct{})
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Write(make([]byte, window+maxBody))
+		close(beyond)
+	}).connect()
+	io.CopyN(io.Discard, r.other(t.Context()), maxBody)
+	select {
+	case <-beyond:
+	case <-time.After(30 * time.Second):
+		t.Error("a piece was read, and no other could be written")
+	}
+}
+
 func TestCallsThatWaitFillAConnectionAndFreeItAgain(t *testing.T) {
 	r := newRig(t, func(w http.ResponseWriter, req *http.Request) {
 		io.Copy(io.Discard, req.Body)

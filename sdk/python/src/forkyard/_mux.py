@@ -19,7 +19,6 @@ _MAX_BODY = 32 << 10
 _MAX_CALLS = 1 << 16
 #: Bounds the bodies of the calls that are open, which the gateway holds.
 _MAX_HELD = 32 << 20
-_CREDIT_AFTER = 1 << 20
 
 
 @functools.lru_cache(64)
@@ -61,7 +60,7 @@ class Call:
         data = b"".join(self._unread)
         self._unread.clear()
         self._owed += len(data)
-        if self._owed >= _CREDIT_AFTER:
+        if self._owed >= _MAX_BODY:
             self._link.send(_CREDIT, self._number, self._owed.to_bytes(4, "big"))
             self._owed = 0
         return data
