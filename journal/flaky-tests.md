@@ -287,3 +287,6 @@ All four were faults of the system, and none of those tests has changed.
 ## The race detector, in a simulation
 `TestHostsSlowDownToWhatTheStoreAllows` died in CI with a `SIGSEGV` inside `timer.maybeRunChan`, and alone with a failed check of ThreadSanitizer. Go 1.26 runs all timers of a `synctest` bubble
 under one context of the race detector, also from two threads at once. The throttle's three simulations now run on one thread, and passed 36 times. Other `synctest` tests have far fewer timers, but could meet it too.
+
+## An etcd that was swapped under a reader
+`TestEmptyEtcdDeletesNothing` failed once under the race detector. Eight tests replaced their etcd by writing a field, which the ledger's goroutine that measures space reads. They now use `kvtest.Swappable`.

@@ -53,15 +53,15 @@ func TestACommitWhoseReplyIsLostGetsNoEarlierWitness(t *testing.T) {
 
 // If they raised the count, etcd would catch up with the store, and the restore would not show.
 func TestCommitsAfterARestoreDoNotHideIt(t *testing.T) {
-	etcd := kvtest.New()
+	etcd := kvtest.NewSwappable(kvtest.New())
 	f := setUpOn(t, etcd)
 	all := f.fork(1, Sandbox{})
-	backup := etcd.Backup()
+	backup := etcd.Load().Backup()
 	wantErr(t, "claim", f.claim(f.a, all...), nil)
 	w, _, err := f.WitnessSince(f.ctx, f.a, all[0].Rev)
 	wantErr(t, "witness", err, nil)
 
-	f.etcd.Store = backup
+	etcd.Store(backup)
 	again := must(f.GetSandbox(f.ctx, all[0].ID))
 	wantErr(t, "second claim", f.claim(f.a, again), nil)
 	if !must(f.GetMark(f.ctx)).Behind([]string{w.Name()}) {
