@@ -34,7 +34,7 @@ const (
 	congested = 100 * time.Millisecond
 	// restEach, for each member, is the longest rest: time for all to send their smallest window.
 	// So a small cluster, whose etcd is slow for other reasons, hardly rests at all.
-	restEach = time.Millisecond / 2
+	restEach = 4 * time.Millisecond
 )
 
 // A request is a change on its way.
