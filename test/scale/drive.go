@@ -15,6 +15,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 const siblings, callers = 16, 256
@@ -74,7 +75,7 @@ func (j *job) check(ctx context.Context, phase string) error {
 	if !checked {
 		return nil
 	}
-	listed, err := j.yard.ListSandboxes(ctx, ofTheJob)
+	listed, err := j.list(ctx)
 	if err != nil {
 		return err
 	}
@@ -95,6 +96,16 @@ func (j *job) check(ctx context.Context, phase string) error {
 		return fmt.Errorf("wrong answer: %d are listed, of %d", len(listed), len(j.boxes))
 	}
 	return nil
+}
+
+// list asks for the largest pages.
+func (j *job) list(ctx context.Context) (all []*api.Sandbox, _ error) {
+	for page := ""; ; {
+		res, err := client.Call(ctx, j.yard, j.yard.Yard.ListSandboxes, &api.ListRequest{Labels: ofTheJob, Page: page, Limit: ledger.MaxPage})
+		if all, page = append(all, res.GetSandboxes()...), res.GetNextPage(); page == "" {
+			return all, err
+		}
+	}
 }
 
 func each(n, atOnce int, do func(int) error) error {

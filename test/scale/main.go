@@ -5,10 +5,12 @@
 //
 // It starts every role on this machine. On many, start etcd, the store, gateways and janitors as usual, and
 // `scale -role hosts` on each machine for hosts. Then give the driver -watch, and a client's environment.
+// `scale -role store ADDRESS...` is a store in memory that asks for no key, for a private network where no real one keeps up.
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -20,6 +22,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
 	"github.com/forkyard/forkyard/internal/wire"
+	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 var (
@@ -37,7 +40,7 @@ var (
 	keyDir   = flag.String("keys", "", "a directory from `forkyard keygen`, for TLS between all roles")
 	watch    = flag.String("watch", "", "start nothing, and measure a running cluster at these monitors: ROLE=URL,...")
 
-	role   = flag.String("role", "", "be etcd, or the hosts, and drive nothing")
+	role   = flag.String("role", "", "be etcd, the store or the hosts, and drive nothing")
 	listen = flag.String("listen", "", "with -role: the address of its monitor")
 	ports  = flag.Int("ports", 0, "with -role hosts: the first of their ports (default: any)")
 	name   = flag.String("name", "host", "with -role hosts: how their names start")
@@ -64,6 +67,8 @@ func run() (err error) {
 	case "":
 	case "etcd":
 		return serveEtcd(flag.Arg(0), flag.Arg(1))
+	case "store":
+		return serveStore(flag.Args())
 	case "hosts":
 		return serveHosts(context.Background(), keys)
 	default:
@@ -87,4 +92,16 @@ func serveEtcd(address, dir string) error {
 		return err
 	}
 	return http.ListenAndServe(*listen, wire.Monitor(func() error { return nil }))
+}
+
+// serveStore takes several addresses, as hundreds of hosts on one machine would run out of ports to one.
+func serveStore(addresses []string) error {
+	if len(addresses) == 0 {
+		return errors.New("name the store's addresses")
+	}
+	bucket, failed := clustertest.NewBucket(), make(chan error, len(addresses))
+	for _, address := range addresses {
+		go func() { failed <- http.ListenAndServe(address, bucket) }()
+	}
+	return <-failed
 }
