@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,6 +18,9 @@ const (
 	DefaultPage = 1000
 	MaxPage     = 10000
 )
+
+// familiesAtOnce is how many one read of a listing takes. A page's reads go side by side, as they set the pace of a batch by label.
+const familiesAtOnce = 96
 
 // hostReads is how many records a host reads at a time, single ones aside. A preemption reaches all hosts at once, and
 // their renewals would wait while etcd read every record for them.
@@ -214,12 +218,16 @@ func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, pa
 		if err != nil {
 			return nil, "", err
 		}
-		byOp := make([][]*Sandbox, len(ops))
-		read := 0
-		replies, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) {
-			if read++; s.ID > page && (tombstones || !s.Destroyed) && matches(s.Labels, labels) {
-				byOp[i] = append(byOp[i], s)
-			}
+		byOp, read, replies := make([][]*Sandbox, len(ops)), make([]int, len(ops)), make([]kv.Reply, len(ops))
+		err = inChunks(ctx, ops, familiesAtOnce, func(ctx context.Context, start int, ops []kv.Op) error {
+			some, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) {
+				i += start
+				if read[i]++; s.ID > page && (tombstones || !s.Destroyed) && matches(s.Labels, labels) {
+					byOp[i] = append(byOp[i], s)
+				}
+			})
+			copy(replies[start:], some)
+			return err
 		})
 		if err != nil {
 			return nil, "", err
@@ -227,7 +235,7 @@ func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, pa
 		for i, reply := range replies {
 			slices.SortFunc(byOp[i], func(a, b *Sandbox) int { return strings.Compare(a.ID, b.ID) })
 			if n := len(reply.Pairs); n < reply.Count {
-				end, perKey = readUpTo(reply.Pairs), max(1, read/n)
+				end, perKey = readUpTo(reply.Pairs), max(1, read[i]/n)
 				found = append(found, slices.DeleteFunc(byOp[i], func(s *Sandbox) bool { return s.ID > end })...)
 				break
 			}
@@ -284,14 +292,14 @@ func (l *Ledger) nextRanges(ctx context.Context, index *familyIndex, after strin
 	// Families shrink, so read a few more than could fill the page.
 	room := uint64(want + want/8 + 2*GroupSize)
 	taken := 0
-	for _, p := range index.ahead[:min(len(index.ahead), kv.MaxOps-1)] {
+	for _, p := range index.ahead {
 		family := Family(suffix(p.Key, index.prefix, 0))
 		if taken++; end == family+"~" {
 			continue
 		}
 		ops, end = append(ops, kv.Prefix(sandboxPrefix+family).After(sandboxPrefix+after).First(want+GroupSize)), family+"~"
-		size, _ := binary.Uvarint(p.Value)
-		if room -= min(room, size); room == 0 {
+		size, _ := binary.Uvarint(p.Value) // a label that was set later has none
+		if room -= min(room, cmp.Or(size, GroupSize)); room == 0 {
 			break
 		}
 	}
