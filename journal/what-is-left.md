@@ -23,9 +23,9 @@ These commits are in the history through a merge that changed no file. So cherry
 - `cache/around.go` and `PrefetchWhole` take 4 MiB for a whole pack, though a pause's can have 16.
 
 ## Scale
-- One upload, commit and witness for a host's wave is not built. Put the witness's raise and the upload's close in the commit, with their guards.
-- A million paper sandboxes have not been run. They have no `Exec`, and the rig takes no outside etcd; the questions for many machines need both.
-- Witnesses' names do not spread, bulk deletes have not run on Ceph, and each host lists every image every 10 s.
+- A pause's second listing reads every family again. It could pass over those whose every member it has seen.
+- The first calls after a resume by label are slow, and a pause across a killed leader has not ended on the code as it is: see [three-members.md](three-members.md).
+- A lone destroy still reads its record at the gateway, which has its route. `deploy/etcd.sh` lacks `--listen-client-http-urls`.
 
 ## Failures and clouds
 - Not begun: services that outlive a pause, `save_every`, the silent storage node, the OCI image and the Helm chart.
