@@ -290,3 +290,7 @@ under one context of the race detector, also from two threads at once. The throt
 
 ## An etcd that was swapped under a reader
 `TestEmptyEtcdDeletesNothing` failed once under the race detector. Eight tests replaced their etcd by writing a field, which the ledger's goroutine that measures space reads. They now use `kvtest.Swappable`.
+
+## An etcd that lost its port
+`test_a_restore_of_etcd_stops_a_collection` hung once. While its etcd was stopped for the backup, something else took its port, and it exited with "address already in use".
+That etcd and the tests' second gateway now keep their ports bound (`tests/ports.py`).
