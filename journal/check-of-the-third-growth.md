@@ -30,12 +30,12 @@ The other plants had no place in those records.
 | | Holding an answer until it is whole fired a read timeout that a direct connection did not. | Events get keep-alives; otherwise `Interrupted` |
 | | A timeout while the service could not be reached was scored. | Fixed, with a test |
 | | A client that closes its sending half gets a reset. | Documented |
-| The SDK, before it was merged | A fork's `env=` did not reach a shell that the parent had used. | RETRY1 |
-| | A command hung if its run's lease lapsed and was then renewed. | RETRY2 |
-| | A shell lost its state under `ulimit -f 0`, and parts of it after `trap ... EXIT; exit`, `extglob` or `set -o posix`. | RETRY3 |
-| | After streamed input had failed, a repeat with its key was a plain exit 137. | RETRY4 |
+| The SDK, before it was merged | A fork's `env=` did not reach a shell that the parent had used. | Fixed; tried again |
+| | A command hung if its run's lease lapsed and was then renewed. | Fixed; tried again |
+| | A shell lost its state under `ulimit -f 0`, and parts of it after `trap ... EXIT; exit`, `extglob` or `set -o posix`. | The first two leave it as it was; the others are fixed |
+| | After streamed input had failed, a repeat with its key was a plain exit 137. | Fixed; tried again |
 
-**The cure for services costs P55:** a program that gives up on a held answer earns `Interrupted`.
+**The cure for services costs P55:** a program that gives up on a held answer earns `Interrupted` (SV-1). So does one that its command's `timeout` kills meanwhile.
 
 These held:
 
@@ -45,6 +45,8 @@ These held:
 - Nine changes of a grafted tree, compared byte for byte before and after a pause, a collection and an eviction. A tenth was rightly refused.
 - 66 rounds of six forked workers that check every page, after offloads, pauses and forks, and under snapshots (a9a4533b).
 - Eleven races of two resumes, a pause and a destroy, with cold caches in six; 36 destroys beside a stopped or killed daemon or a stopped etcd (592d31d1).
+- 24 siblings that write an inherited file of 24 MiB, also through a mapping, in three cold moves between hosts of 2 GiB (edee45ec).
+- A wrong guess: a Python callback that takes 400 kB/s was expected to look stuck, and was not `Interrupted`.
 - A service's secret was in no listing, role's log or file of the store. It is in etcd, in the clear.
 
 ## Changes to existing tests
@@ -59,6 +61,9 @@ All since 6228bacc were read. Those not listed follow a renamed field or a chang
 | The ledger's test counts 8 fixed keys, not 7. | Yes: it is still exact. |
 | The simulation's hosts of groups always raise a witness. | Yes; they no longer commit without one. |
 | The hung gateway's test waits for the stream, and adds a balancer. | For the stream, yes. It no longer hangs a client that is on plain HTTP. |
+| `test_bad_requests_are_the_programs_own` gives up on a stream of events, and not on a plain answer. | No, but the old case is the marked test of SV-1. |
+| `gradeThroughEtcdOutage` first loads its programs. | Yes: its commands, faults and limits are the same, and now only the fence can excuse them. |
+| `kvtest.Swappable`; `pacedStore` copies what it is given; malformed calls fill lists and maps. | Yes: no assertion changed, and the last tries more. |
 | `test_verifiers.py` uses the new backend. | For that, stricter. **No test now runs the real verifiers 0.4 through E2B,** as the released documents describe. |
 
 **P62 (CK-6).** The call that broke it had both etcd and the store for 11 of its 180 s. Counting only time with services up would weaken the row, so row and check stay as they are.
