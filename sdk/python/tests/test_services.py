@@ -231,6 +231,17 @@ def test_giving_up_a_request_that_we_have_delayed_is_not_scored(yard, model):
             box.exec("true")
 
 
+@pytest.mark.known
+@pytest.mark.bug("SV-1", "gave up a request")
+def test_a_program_cannot_earn_an_excuse_by_giving_up(yard, model):
+    asking = yard.create(services={"model": OLD}).start(ASK)
+    call = model.next()
+    time.sleep(4)
+    asking.kill()
+    until(call.is_cut, "the model to be spared the rest")
+    asking.wait()
+
+
 def test_a_stream_that_is_held_back_is_kept_alive(yard, model):
     box = yard.create(services={"model": OLD})
     command = box.start("curl -sSN -o /got http://model/events && cat /got")
