@@ -1,6 +1,6 @@
-"""What save_every costs: scripts/save_every_cost.py SECONDS GROUPS, with the SDK's environment and as root. Zero is never.
+"""What save_every costs. As root, with the SDK installed: save_every_cost.py SECONDS GROUPS. Zero is never.
 
-Groups of 16 take ten steps, 2 to 6 s apart. A step changes 4 MiB of a server's 64, checks the rest, and writes 20 files.
+Groups of 16 take ten steps, 2 to 6 s apart. Each changes 4 MiB of a server's 64, checks the rest, and writes 20 files.
 """
 
 import asyncio
