@@ -14,6 +14,7 @@ These are MiB/s, in one run of 0.35 s each on a busy machine. The small pages we
 **The choice.** `pagecache.Borrow` gives out parts of slabs that ask for huge pages. It replaces three pools: the pager's, the chunk cache's and lazyfs's. The last two held 57 MiB of live heap on a host of 2.5 GiB.
 The pager now reads a run of slots in one piece and copies its pages apart, where it had given the disk a part for each page. A capture's reads lose a copy in return.
 
-An offload's four writers used to take turns at the disk, and then queue for their one file's lock. They now queue first. That follows from how ext4 extends a file, and was not measured alone.
+An offload's four writers take turns at the disk, and then probably queue for their one file's lock. 0ddf7ad3 had them queue first. Writes were no faster in the main job, and it leaves offloads
+a smaller share beside write-backs, so it was taken out after those runs.
 
-A kernel without transparent huge pages gains nothing. [The main job's runs](short-of-the-limit.md) have the effect at full size.
+A kernel without transparent huge pages gains nothing. **At full size the gain was small:** [the pause](short-of-the-limit.md) read about a tenth faster, with other changes beside this one.
