@@ -45,7 +45,9 @@ The JSON codec was taken out again. The pooled pieces stay for memory: a stream 
 
 **A typed path for `Exec` would probably not reach 100 µs either.** In a profile on a busy machine, Connect on both sides, routing and JSON were about 35% of the gateway.
 40% lay outside the handler: sockets, TLS, the scheduler and the collector. With 400 hosts, few calls share a write.
-In Python the cyclic collector still takes about a quarter at 4,000 in flight. A library should not change its thresholds.
+
+**Another wrong guess:** that Python's cyclic collector took 40%. That came from a test with no socket, which answered all 4,000 calls at once. Answered 160 at a time,
+as one read would, 100,000 calls cause two full collections. A call still costs more at 4,000 in flight than at 40 (66 against 39 µs, single runs), probably in cache misses.
 
 ## Calls that wait
 HTTP/2 let a gateway have 8,192 calls open on a host, and the first stream 65,536 more, each with two copies of up to 32 KiB. Now the raw copy goes once it is read,

@@ -19,7 +19,7 @@ STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
 class Follower:
     """Fills a command's handle until the command ends or, if the request is for the background, until it starts.
 
-    It is no generator, as with thousands in flight Python's collector spends its time on what each call keeps alive.
+    It is no generator, as asyncio registers each of those, and every command comes this way.
     """
 
     def __init__(self, command: AsyncCommand, method: str, request: Message) -> None:
