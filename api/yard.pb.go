@@ -5266,7 +5266,9 @@ type CommandLog struct {
 	// How many older ones are no longer kept.
 	Dropped uint64 `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The log is that of a saved state: of a snapshot, or of a sandbox that is paused or lost.
-	Saved         bool `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved bool `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	// It is from when a sandbox that is now gone was paused or failed. A host that has died since may have run more commands.
+	MaybePartial  bool `protobuf:"varint,150,opt,name=maybe_partial,json=maybePartial,proto3" json:"maybe_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5318,6 +5320,13 @@ func (x *CommandLog) GetDropped() uint64 {
 func (x *CommandLog) GetSaved() bool {
 	if x != nil {
 		return x.Saved
+	}
+	return false
+}
+
+func (x *CommandLog) GetMaybePartial() bool {
+	if x != nil {
+		return x.MaybePartial
 	}
 	return false
 }
@@ -7520,12 +7529,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"output_cut\x18K \x01(\bR\toutputCut\x12\x16\n" +
 	"\x06cpu_us\x18\x96\x01 \x01(\x04R\x05cpuUs\x12 \n" +
 	"\vpeak_memory\x18\x97\x01 \x01(\x04R\n" +
-	"peakMemory\"m\n" +
+	"peakMemory\"\x93\x01\n" +
 	"\n" +
 	"CommandLog\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.LogEntryR\aentries\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\x04R\adropped\x12\x14\n" +
-	"\x05saved\x18\x03 \x01(\bR\x05saved\"\xbf\x02\n" +
+	"\x05saved\x18\x03 \x01(\bR\x05saved\x12$\n" +
+	"\rmaybe_partial\x18\x96\x01 \x01(\bR\fmaybePartial\"\xbf\x02\n" +
 	"\aPastLog\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +

@@ -36,6 +36,7 @@ The SDK renews on a thread of its own: a training step may block the event loop 
 | **Two files on the host** | One buffered write, off the path, and 24 bytes of index. They go with the host's disk, and a search by label asks every host. |
 
 A log is put away whenever its sandbox leaves a host, as no host hears of the destruction of a paused one.
+With two hosts killed under 328 rollouts, two logs came from an earlier pause and did not say so. Now any that is not from the destruction itself is marked.
 
 ## Labels that change
 Labels were indexed by family, in a receipt of at most 64. One that is set later gets an entry for its own sandbox, in the same index. Paging then stopped just short of those entries, and never ended;

@@ -44,6 +44,9 @@ func logsCommand() *cobra.Command {
 		if s.json {
 			return s.print(object(log))
 		}
+		if log.MaybePartial {
+			s.remark("This is from when it left a host. If it ran again, on one that has died, those commands are missing.")
+		}
 		if log.Dropped > 0 {
 			s.remark("Left out: %s.", plural(int(log.Dropped), "earlier command", "earlier commands"))
 		}

@@ -38,7 +38,9 @@ func (g *Gateway) pastLog(ctx context.Context, req *api.GetRequest) (*api.Comman
 	for _, host := range slices.Compact([]string{req.Host, ""}) {
 		logs, err := g.pastLogs(ctx, &api.PastLogsRequest{Sandbox: req.Id, Limit: 1}, host)
 		if len(logs) > 0 && (logs[0].Last || host == "" && err == nil) {
-			return cmp.Or(logs[0].Log, &api.CommandLog{}), nil
+			log := cmp.Or(logs[0].Log, &api.CommandLog{})
+			log.MaybePartial = !logs[0].Last
+			return log, nil
 		}
 		if host == "" && err != nil {
 			return nil, err

@@ -137,7 +137,8 @@ async def test_a_log_outlives_its_rollout(yard, box, labels):
     await yard.destroy(labels=labels)
     moved.host = stale
     for child in live, moved, paused:
-        assert (await child.log()).entries[-1].result.stdout == f"{child.id}\n"
+        log = await child.log()
+        assert (log.entries[-1].result.stdout, log.maybe_partial) == (f"{child.id}\n", child is paused)
     assert await yard.logs(labels=labels | {"reward": "0"}) == {live.id: await live.log()}
     with pytest.raises(NotFound):
         await yard.sandbox("never").log()

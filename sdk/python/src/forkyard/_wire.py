@@ -136,7 +136,8 @@ def result(exit: Message, stdout: bytes, stderr: bytes) -> Result:
 
 def log(message: Message) -> Log:
     """Converts a CommandLog."""
-    return Log([_log_entry(entry) for entry in message.get("entries", ())], int(message.get("dropped", 0)))
+    entries = [_log_entry(entry) for entry in message.get("entries", ())]
+    return Log(entries, int(message.get("dropped", 0)), message.get("maybePartial", False))
 
 
 def _log_entry(entry: Message) -> LogEntry:

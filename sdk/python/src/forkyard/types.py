@@ -296,6 +296,8 @@ class Log:
     entries: list[LogEntry]
     #: How many older ones are no longer kept.
     dropped: int
+    #: It is from when a sandbox that is now gone was paused or failed. A host that has died may have run more.
+    maybe_partial: bool = False
 
     def __str__(self) -> str:
         left_out = [f"Earlier commands left out: {self.dropped}"] if self.dropped else []
