@@ -2525,7 +2525,7 @@ type BatchRequest struct {
 	OrFilesOnly bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	// For Resume: do only what any call would. A hold stays, and so does a loss. The outcome of a held sandbox has no host.
 	// Off, as ending those is what Resume is for. Turn it on to get a sandbox ready for a client that has no say in either. It gains no
-	// speed. See journal/bug-e2b-connect-ends-hold.md.
+	// speed. See journal/bugs/e2b-connect-ends-hold.md.
 	AsACall bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
 	// For Pause: it ends within this time, and saves small sandboxes first. Those that it has not saved are Unavailable. They run on,
 	// unless their commit was on its way.
@@ -2905,7 +2905,7 @@ type RollbackRequest struct {
 	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Give up the sandbox's state even if the snapshot's processes do not restore. The call still fails, and a Resume with
 	// or_files_only then gives the snapshot's files. Off, as it loses that state. It also saves the time of a trial restore.
-	// Turn it on to rescue a snapshot's files. See journal/bug-keys-rollbacks-and-whole-backups.md.
+	// Turn it on to rescue a snapshot's files. See journal/bugs/keys-rollbacks-and-whole-backups.md.
 	Force         bool `protobuf:"varint,65,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6151,7 +6151,7 @@ type ReadFileRequest struct {
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Checksum uint32 `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Send it even if a fault has harmed a background job, and no command has reported that. Off, as that may be a wrong result. Turn
-	// it on if nothing is scored. Nothing was measured. See journal/bug-background-time.md.
+	// it on if nothing is scored. Nothing was measured. See journal/bugs/background-time.md.
 	AcceptInterrupted bool `protobuf:"varint,7,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
 	// In place of a path that is not UTF-8.
 	RawPath       []byte `protobuf:"bytes,60,opt,name=raw_path,json=rawPath,proto3" json:"raw_path,omitempty"`

@@ -128,7 +128,7 @@ The [changelog](../CHANGELOG.md) has what is new, and every upgrade step. This i
 The first release, commit 4cffd5c6: a static binary, a .deb and a Python wheel.
 
 ### Fixes for what the reviews of 20b9ba7 found
-Each has a file in [journal/](README.md#bugs) with its cost; what is still open is in the [known issues](../docs/known-issues.md).
+Each has a file in [journal/](bugs/README.md) with its cost; what is still open is in the [known issues](../docs/known-issues.md).
 
 **Saves and forks**
 - **Every snapshot, pause and park is [restored once on trial](trial-restore.md)** before it is acknowledged or ends the processes. If that fails the capture is `Uncapturable`, and the sandbox runs on. A host with no room for it, or with a fault, goes ahead untried.
@@ -137,7 +137,7 @@ Each has a file in [journal/](README.md#bugs) with its cost; what is still open 
 - A directory keeps the order of its listing across a fork or a resume, inode numbers stay below 2^63, and `/` keeps its own. `/proc/mounts` shows three more layers.
 - Now saved: gdb at a breakpoint, a stopped terminal, an overflowed listen queue, most unread netlink replies, a pipeline in `splice`, directories in `/dev/.shm`, and threads' CPU clocks.
 - A full disk loses no earlier write, so `df` shows a size a quarter above the limit. A pause on a host whose disk is full keeps its scratch in the store.
-- After etcd is restored from a backup, every sandbox reports a loss. To [notice that](bug-restored-etcd.md), hosts write empty objects named `mark/ERA-COUNT`, so a resume or a rollback now needs a store that takes writes.
+- After etcd is restored from a backup, every sandbox reports a loss. To [notice that](bugs/restored-etcd.md), hosts write empty objects named `mark/ERA-COUNT`, so a resume or a rollback now needs a store that takes writes.
 - Damage in the store no longer spreads: a snapshot, an import and a compaction read a stranger's copy before they lean on it. A host with the wrong store takes no work.
 - A capture no longer multiplies the memory that forked workers share, and fails if a process is killed for memory meanwhile. A restore shares that memory again, or raises the limit by what it could not.
 - Memory is no longer turned to zeros by two offloads, or by a write to a library that is loaded. Captures no longer deadlock each other.

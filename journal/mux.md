@@ -57,7 +57,7 @@ and beyond 32 MiB of open requests calls go by HTTP, with its limits.
 Both happen without the stream too.
 - `TestAnOverfullHostMakesProgress` had calls of five minutes. On four cores, with the stream, its longest call takes 36 s. On one core beside a busy loop, ca21a902, which has
   no stream, fails as it did then: wakes had waited 7,800 s in all for memory, against 7,400. So it needs more than half a core.
-- `test_e2b_first_command_under_a_hold_is_no_timeout` fails whenever [its request is 250 ms late](bug-e2b-first-command.md). That is fixed.
+- `test_e2b_first_command_under_a_hold_is_no_timeout` fails whenever [its request is 250 ms late](bugs/e2b-first-command.md). That is fixed.
 
 ## Credit for each piece
 Credit first came for each MiB. So a caller who took under 256 KiB a second showed its host nothing for four seconds, which counts as stuck, and its command was `Interrupted`.

@@ -19,4 +19,4 @@ After a pause and a resume the driver lists everything, and checks each sandbox'
 **The wrong guess** was that such hosts would cost nothing. With 300,000 sandboxes and no calls, 400 of them take 1.0 core, and etcd 0.6 for their renewals and reads.
 A fifth of their part is the probe of the disk, and nearly as much is walking all boxes for the load and the reservation. In a pause they take more CPU than etcd does.
 On real machines that is spread over 400, so **this rig's seconds overstate the control plane's;** etcd's and the gateway's CPU are the better measure.
-The baseline is in [group records](group-records.md). [A million on 1,000 hosts](three-members.md) needs several machines to say much.
+The baseline is in [group records](group-records.md). [A million on 1,000 hosts](runs/three-members.md) needs several machines to say much.

@@ -1,7 +1,7 @@
 # Every program gets its stubs as it starts
 
 **Ids.** KN-6 with BL-8, KN-18, KN-15, and the parts of KN-19 and KN-22 that concern ordinary programs. It builds on [stubs.md](stubs.md), and overturns "Why the rest stays" in
-[bug-inode-numbers.md](bug-inode-numbers.md). [What is left](#what-is-left) gives an ending to the rows that it touches.
+[bug-inode-numbers.md](bugs/inode-numbers.md). [What is left](#what-is-left) gives an ending to the rows that it touches.
 
 ## Problem
 Stubs came with a process's first capture. So a process that began after a fork saw other numbers than its elders, and nothing could repeat a call for it.
@@ -14,7 +14,7 @@ The list of known issues made that look exotic. Packaged programs showed that it
 | `fakeroot`, `tar -g`, `find -inum`, `ftok` | Owner 0 for 7; every file dumped again; no such file; no such queue |
 
 A thread that waits for another's copy-up sleeps in `mutex_lock_interruptible`, which gives `EINTR` even under `SA_RESTART`. It asks nothing of lazyfs, so the host cannot hear of it.
-Four fixes had each narrowed that window ([bug-first-write-interrupted.md](bug-first-write-interrupted.md)).
+Four fixes had each narrowed that window ([bug-first-write-interrupted.md](bugs/first-write-interrupted.md)).
 
 ## Options
 | | Cures | Why not |
@@ -37,7 +37,7 @@ A program makes that call once its libraries are mapped, with one thread and no 
   That takes up to 208 bytes of stack below the red zone, which the first edition never did. Go's linker leaves a system call more than that.
 - **Old processes.** A search finds the old sites exactly as before, and lists the new ones apart. A site is known by the magic of the page that it leads to, so one process can hold both editions.
 - **The jump follows an `open` or a `wait4`,** so a thread blocks where a debugger and `pthread_cancel` can unwind it. musl and glibc 2.41 make such calls in one function that has no room for a jump, and
-  [must not be left](bug-cancel-in-a-stub.md). There one dead store is changed to leave the call's number on the stack, and the jump follows the `call` of that function.
+  [must not be left](bugs/cancel-in-a-stub.md). There one dead store is changed to leave the call's number on the stack, and the jump follows the `call` of that function.
 - **The loader is left out** if it has loaded a library, as it has noted that library's real numbers.
 - **The shield stays.** Under `SA_RESTART` the kernel restarts a long copy for ever, and no stub runs. So does `answered.go`, for level 1 and for libraries that are loaded later.
 - **A file's number may be taken.** A full inode table makes ext4 give a new file the number of an inherited one, and only the high bits told the two apart. Such a file is shown with bit 32 set.
@@ -80,7 +80,7 @@ The twelve changes, a cancellation and GNU `time` were also run by hand on glibc
 ## What is left
 **Constant numbers made a wrong answer of their own,** which an independent tester found with no fork. `find -fstype overlay` matches nothing, and `-printf %F` says `unknown`, as the device is not in `mountinfo`.
 `lsof` and `fuser` miss a process that only maps a file, and `lsof` drops the letter of a lock. On 4cffd5c6 that hit only processes from before a fork.
-The stub after `open` now [translates that text](bug-fdinfo-numbers.md).
+The stub after `open` now [translates that text](bugs/fdinfo-numbers.md).
 
 The same tester found that a backtrace taken inside a redirected call, by gdb or a profiler's signal, ends there: stubs have no unwinding tables. That used to need a capture.
 
@@ -88,7 +88,7 @@ We know of no packaged program that meets the other rows. Each keeps its marked 
 
 | Id | What | Ending, and why |
 |---|---|---|
-| KN-32, KN-15, KN-22 | Code with no stubs sees the kernel's numbers, can get `EINTR` from a first write or an answered call, and `EFAULT` from a priority futex | No cure for generated code: the call must be caught as it is made, which ptrace does in 101 us and seccomp with `EINTR` ([bug-generated-code.md](bug-generated-code.md)). A library that is loaded later could have them, through a stub in the loader's `mmap`; then `import torch` would read all its code first. **This difference now needs no fork.** |
+| KN-32, KN-15, KN-22 | Code with no stubs sees the kernel's numbers, can get `EINTR` from a first write or an answered call, and `EFAULT` from a priority futex | No cure for generated code: the call must be caught as it is made, which ptrace does in 101 us and seccomp with `EINTR` ([bug-generated-code.md](bugs/generated-code.md)). A library that is loaded later could have them, through a stub in the loader's `mmap`; then `import torch` would read all its code first. **This difference now needs no fork.** |
 | KN-19 | `RUSAGE_THREAD`, the clocks of over thirty threads, absolute CPU timers, and a limit on CPU that is set later | No cure: the kernel cannot set a CPU time, and fires timers and limits by its own. Only answers can be corrected, in tables of a bounded size. |
 | KN-21 | `/proc/PID/mem` and core files lack absent pages | No cure: those faults may not wait for a userfaultfd. Bringing in all memory of a process that may dump core would help only if it had set its limit before the fork, and would make every such fork wait for all its pages. |
 | KN-16, UC-2 | A mapping through an older descriptor shows the old bytes | No cure: that is overlayfs, as under Docker. We renew the descriptors that we can reach. One in flight or in a traced process cannot be reached, and overlayfs says nothing when a copy ends. |

@@ -24,7 +24,7 @@ These commits are in the history through a merge that changed no file. So cherry
 
 ## Scale
 - A pause's second listing reads every family again. It could pass over those whose every member it has seen.
-- The first calls after a resume by label are slow, and a pause across a killed leader has not ended on the code as it is: see [three-members.md](three-members.md).
+- The first calls after a resume by label are slow, and a pause across a killed leader has not ended on the code as it is: see [three-members.md](runs/three-members.md).
 - A lone destroy still reads its record at the gateway, which has its route. `deploy/etcd.sh` lacks `--listen-client-http-urls`.
 
 ## Failures and clouds

@@ -100,7 +100,7 @@ func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
 	// no journal entry.
 	flags.BoolVar(&f.logJSON, "log-json", false, "log one JSON object a line")
 	// Off, as its port asks for no key. It gives metrics, health and profiles; their cost was not measured. Turn it on, at a private
-	// address, wherever the cluster is watched. journal/bug-gateway-strangers.md has what bounds that port.
+	// address, wherever the cluster is watched. journal/bugs/gateway-strangers.md has what bounds that port.
 	flags.StringVar(&f.monitor, "monitor", "", "an address for /metrics, /healthz and /debug/pprof, which ask for no key")
 }
 

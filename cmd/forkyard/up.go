@@ -76,7 +76,7 @@ storage; start again with the same DIR to have them back.`,
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")
 	etcd.add(flags)
 	// Off, as any user of the machine could read those ports. It gives each role's metrics and profiles; their cost was not measured. Turn
-	// it on to find out why a cluster is slow. journal/bug-gateway-strangers.md has what bounds those ports.
+	// it on to find out why a cluster is slow. journal/bugs/gateway-strangers.md has what bounds those ports.
 	flags.BoolVar(&config.Monitor, "monitor", false, "give each role a loopback port for /metrics and /debug/pprof, which its log names")
 	return cmd
 }

@@ -36,7 +36,7 @@ const (
 func (g *Gateway) watchCluster(ctx context.Context) {
 	for sleep(ctx, clusterInterval) == nil {
 		asking, cancel := context.WithTimeout(ctx, lostAfter)
-		_, err := g.ledger.GetMark(asking)
+		_, err := g.ledger.GetStoreMark(asking)
 		cancel()
 		if wrong := errors.Is(err, ledger.ErrWrongCluster); wrong || err == nil {
 			g.wrongCluster.Store(wrong)

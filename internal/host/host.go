@@ -223,7 +223,7 @@ func (h *Host) open(given *warden.Daemon) (err error) {
 		Files: files, Chunks: h.chunks, Scratch: h.scratch,
 	}
 	// Off, as it writes to the host's disk without end; that cost was not measured. It keeps the governor's samples, which show why a host
-	// decided as it did. Turn it on for a benchmark of a full host. See journal/first-full-size-run.md.
+	// decided as it did. Turn it on for a benchmark of a full host. See journal/runs/first-full-size-run.md.
 	if dir := os.Getenv("FORKYARD_RECORD_SAMPLES"); dir != "" {
 		governing.Record = filepath.Join(dir, h.config.Name+".jsonl")
 	}
@@ -274,7 +274,7 @@ func (h *Host) join(ctx context.Context) (err error) {
 	if err := h.ledger.ConfirmName(ctx, h.self, checked); err != nil {
 		return err
 	}
-	mark, err := h.ledger.GetMark(ctx) // a later restore ends this incarnation
+	mark, err := h.ledger.GetStoreMark(ctx) // a later restore ends this incarnation
 	if err != nil {
 		return err
 	}

@@ -154,20 +154,20 @@ const wrongStoreProblem = "its store is not the one that the cluster last used; 
 // Nothing is written there before. It waits for the store only as long as listing lasts.
 func (h *Host) checkStore(ctx, listing context.Context) error {
 	for h.storeUnchecked.Load() {
-		before, err := h.ledger.GetMark(ctx)
+		before, err := h.ledger.GetStoreMark(ctx)
 		if err != nil {
 			return err
 		}
-		names, listErr := blob.Names(listing, h.config.Store, ledger.MarkPrefix)
+		names, listErr := blob.Names(listing, h.config.Store, ledger.StoreMarkPrefix)
 		if err := cmp.Or(h.ledger.NoticeRestore(ctx, append(names, h.keptWitness())), listErr); err != nil {
 			return err
 		}
-		if _, top := ledger.MarkCounts(names); top >= before.Stored {
+		if _, top := ledger.StoreMarkCounts(names); top >= before.Stored {
 			h.storeUnchecked.Store(false)
 			break
 		}
 		// A listing can miss both a mark that goes and the one that comes.
-		if after, err := h.ledger.GetMark(ctx); err != nil {
+		if after, err := h.ledger.GetStoreMark(ctx); err != nil {
 			return err
 		} else if after.Stored == before.Stored {
 			h.storeDiffered.Store(true)
@@ -181,18 +181,18 @@ func (h *Host) checkStore(ctx, listing context.Context) error {
 func (h *Host) recheckStore() {
 	ctx, cancel := context.WithTimeout(h.life, recheckTimeout)
 	defer cancel()
-	before, err := h.ledger.GetMark(ctx)
+	before, err := h.ledger.GetStoreMark(ctx)
 	if err != nil || before.Stored == 0 {
 		return
 	}
-	if _, err := h.config.Store.Get(ctx, ledger.MarkName(before.Stored), 0, 1); !errors.Is(err, blob.ErrNotFound) {
+	if _, err := h.config.Store.Get(ctx, ledger.StoreMarkName(before.Stored), 0, 1); !errors.Is(err, blob.ErrNotFound) {
 		return
 	}
-	names, err := blob.Names(ctx, h.config.Store, ledger.MarkPrefix)
-	if _, top := ledger.MarkCounts(names); err != nil || top >= before.Stored {
+	names, err := blob.Names(ctx, h.config.Store, ledger.StoreMarkPrefix)
+	if _, top := ledger.StoreMarkCounts(names); err != nil || top >= before.Stored {
 		return
 	}
-	if after, err := h.ledger.GetMark(ctx); err == nil && after.Count == before.Count && after.Stored == before.Stored {
+	if after, err := h.ledger.GetStoreMark(ctx); err == nil && after.Count == before.Count && after.Stored == before.Stored {
 		h.storeDiffered.Store(true)
 		h.storeUnchecked.Store(true)
 	}

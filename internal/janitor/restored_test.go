@@ -24,7 +24,7 @@ func TestNoGenerationIsUsedAgainAfterARestore(t *testing.T) {
 	for range 2 {
 		etcd.Store(backup.Backup())
 		l := must(ledger.OpenStore(y.ctx, etcd))
-		check(t, l.NoticeRestore(y.ctx, store.names(ledger.MarkPrefix)))
+		check(t, l.NoticeRestore(y.ctx, store.names(ledger.StoreMarkPrefix)))
 		must(l.Register(y.ctx, ledger.Member{Name: "new", Role: ledger.Host}))
 		var now uint64
 		for _, child := range children {
@@ -74,7 +74,7 @@ func TestAWitnessShowsARestoreOnce(t *testing.T) {
 	}
 	must(y.Fsck(y.ctx, new(api.FsckRequest)))
 	y.settle()
-	if left := store.names(ledger.MarkPrefix); len(left) != 2 || generation() != seen {
+	if left := store.names(ledger.StoreMarkPrefix); len(left) != 2 || generation() != seen {
 		t.Errorf("the store has %v, and generation %d became %d", left, seen, generation())
 	}
 }
@@ -87,7 +87,7 @@ func TestAHostThatOutlivesARestoreMissesItsWitness(t *testing.T) {
 	backup := memory.Backup()
 	y.witness()
 	etcd.Store(backup)
-	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) || !must(y.ledger.GetMark(y.ctx)).Restored {
+	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) || !must(y.ledger.GetStoreMark(y.ctx)).Restored {
 		t.Fatal(err)
 	}
 }

@@ -413,8 +413,8 @@ func TestEmbeddedKeepsRecords(t *testing.T) {
 	for range 2 {
 		server := must(embedded.Start(t.Context(), embedded.Config{Dir: dir}))
 		l := must(Open(t.Context(), Config{Endpoints: server.Endpoints()}))
-		mark := must(l.GetMark(t.Context()))
-		if must(l.RaiseMark(t.Context(), mark, mark.Count+1)); mark.Moved {
+		mark := must(l.GetStoreMark(t.Context()))
+		if must(l.RaiseStoreMark(t.Context(), mark, mark.Count+1)); mark.Moved {
 			t.Error("a restart looks like a restore")
 		}
 		clusters = append(clusters, l.ClusterID())

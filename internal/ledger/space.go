@@ -15,7 +15,7 @@ import (
 // and other changes above two thirds. The last third is for pausing everything.
 //
 // Every record is written by Commit or Fork, which enforce that. What a commit may use follows from what it does to its
-// records, and not from who asks (journal/bug-full-etcd.md). The checks here only let callers refuse before any work.
+// records, and not from who asks (journal/bugs/full-etcd.md). The checks here only let callers refuse before any work.
 
 // A need says up to how many thirds of the quota a change is made.
 type need int64

@@ -21,12 +21,12 @@ type Witness struct {
 	count int64
 }
 
-const witnessFormat = MarkPrefix + "%d-%d"
+const witnessFormat = StoreMarkPrefix + "%d-%d"
 
 // Name is that of its object in the store. A cloud's store limits the writes to each range of names, and rising counts would all
 // fall at the end of one. Leading zeros, which every build reads, deal them out to sixteen.
 func (w Witness) Name() string {
-	return fmt.Sprintf("%s%s%d-%d", MarkPrefix, strings.Repeat("0", int(w.count%16)), w.era, w.count)
+	return fmt.Sprintf("%s%s%d-%d", StoreMarkPrefix, strings.Repeat("0", int(w.count%16)), w.era, w.count)
 }
 
 func (w Witness) compare(other Witness) int {
@@ -39,7 +39,7 @@ func decodeWitness(era, count kv.Pair) (w Witness) {
 	return w
 }
 
-// Witnesses returns the latest among the names that the store has under MarkPrefix, and the others, which it makes needless.
+// Witnesses returns the latest among the names that the store has under StoreMarkPrefix, and the others, which it makes needless.
 func Witnesses(names []string) (latest Witness, earlier []string) {
 	all := map[string]Witness{}
 	for _, name := range names {

@@ -231,7 +231,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 		return nil, err
 	}
 	scratch := s.rt.cfg.Scratch
-	scratch.Hold(root.Packs)
+	scratch.Retain(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: cpuclass.WithLevel(at.image.Needs, s.level), LogicalBytes: uint64(manifest.DataBytes()),
 		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited), LeftOut: at.leftOut, due: at.agenda.GetDueNs(),

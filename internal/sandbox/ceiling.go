@@ -109,7 +109,7 @@ func (g *guard) step(private, capacity uint64) {
 	release, waited := share < releaseBelow, time.Since(g.since)
 	for i, r := range resident {
 		crawls := waited > crawlAfter && share < crawlBelow && int(waited/crawlTurn)%len(resident) == i
-		r.jail.Stall(!release && !crawls)
+		r.jail.Freeze(!release && !crawls)
 	}
 	g.rt.frozen.Add(int64(waited - g.counted))
 	g.counted = waited

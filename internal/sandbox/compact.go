@@ -117,7 +117,7 @@ func (sc *Scratch) compactImage() error {
 // replaceHeld holds packs in place of those in *held.
 func (sc *Scratch) replaceHeld(held *[]pack.ID, packs []pack.ID) {
 	s := sc.sandbox
-	s.rt.cfg.Scratch.Hold(packs)
+	s.rt.cfg.Scratch.Retain(packs)
 	s.rt.cfg.Scratch.Release(*held)
 	*held = packs
 }

@@ -43,6 +43,6 @@ func (s forFiles) TellOfMarks(kind, path string, accepted bool) error {
 
 func (s forFiles) CopiedUp(ctx context.Context, inode uint64) error {
 	r := s.current()
-	defer r.jail.Excuse()()
+	defer r.jail.KeepThawed()()
 	return r.processes.CopiedUp(ctx, inode)
 }

@@ -45,21 +45,21 @@ type freeze struct {
 func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdle bool) (_ *freeze, err error) {
 	s := cs.sandbox
 	budget.Restart(ctx)
-	excused := r.jail.Excuse()
+	excused := r.jail.KeepThawed()
 	s.jobs.reviewStandstill()
 	r.processes.SearchCode(ctx)
 	ranOn := s.stalls.Begin(stall.Pause, "its sandbox is being captured")
 	f := &freeze{sandbox: s, run: r, sink: sink, began: time.Now(), endHold: func() { ranOn(); excused() }}
-	s.commands.Hold()
+	s.commands.StopPipes()
 	if !askedIdle {
 		_, _, _ = r.processes.Idle() // for Pending.NextTimer, which is zero after an error
 	}
 	if f.frozen, err = r.processes.Freeze(ctx); err != nil {
-		s.commands.Release()
+		s.commands.StartPipes()
 		f.endHold()
 		return nil, err
 	}
-	s.services.Hold()
+	s.services.StopSockets()
 	f.at.clocks, f.checkKills = s.clock.read(), cs.watchFrozen(r)
 	// A command that has ended must be in the table as such: no process is left to say so.
 	if err := r.jail.Sync(ctx); err != nil {
@@ -71,7 +71,7 @@ func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdl
 
 // whileStopped runs f while r's threads are stopped, for work that reads nothing of them.
 func (cs *captures) whileStopped(ctx context.Context, r *run, reason string, f func() error) error {
-	defer r.jail.Excuse()()
+	defer r.jail.KeepThawed()()
 	frozen, err := r.processes.Freeze(ctx)
 	if err != nil {
 		return err
@@ -91,8 +91,8 @@ func (f *freeze) thaw() {
 	frozen.Thaw()
 	f.endHold()
 	f.at.stopped = time.Since(f.began)
-	f.sandbox.commands.Release()
-	f.sandbox.services.Release()
+	f.sandbox.commands.StartPipes()
+	f.sandbox.services.StartSockets()
 }
 
 // readAll takes the commands, the files and the processes. how says only what becomes of the last.

@@ -66,10 +66,10 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		j.Close()
 		return err
 	}
-	defer j.Excuse()()
+	defer j.KeepThawed()()
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge}
 	r.memory = s.rt.pager.NewGroup(func(why error) { s.launcher.failMemory(r, why) })
-	s.rt.cfg.Scratch.Hold(r.mapped)
+	s.rt.cfg.Scratch.Retain(r.mapped)
 	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
 		r.close()
 		return err

@@ -78,7 +78,7 @@ func (p *parking) offloadRun(ctx context.Context, r *run) error {
 	}
 	defer done()
 	defer r.limiter.LookSoon()
-	defer r.jail.Excuse()()
+	defer r.jail.KeepThawed()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
 	err = s.contain(func() error {
 		return r.processes.OffloadWatched(ctx, func() func() error { return s.captures.watchFrozen(r) })

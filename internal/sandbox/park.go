@@ -82,7 +82,7 @@ func (p *parking) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		return false, nil
 	}
 	// With its pipes held, only its own timers and the outside can rouse an idle sandbox.
-	s.commands.Hold()
+	s.commands.StopPipes()
 	still := s.spec.GetStillBetweenCalls() && !s.inCall()
 	connected := r.jail.Network().Connections() > 0 // one that ends from here on may leave its answer unread
 	idle, next, err := r.processes.Idle()
@@ -90,7 +90,7 @@ func (p *parking) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		next = 0
 	}
 	if !still && next < atLeast {
-		s.commands.Release()
+		s.commands.StartPipes()
 		return false, nil
 	}
 	var askedAt time.Time
@@ -105,7 +105,7 @@ func (p *parking) park(ctx context.Context, atLeast time.Duration) (bool, error)
 	}
 	take := p.takePark(r, atLeast > 0, confirm)
 	if _, err := s.captures.captureStaying(ctx, s.Resources.PrivateBytes()+s.OffloadedBytes(), take); err != nil || !s.Parked() {
-		s.commands.Release() // a capture that was refused has not
+		s.commands.StartPipes() // a capture that was refused has not
 		return false, err
 	}
 	running := s.stalls.Charging()

@@ -52,7 +52,7 @@ func testPriorities(t *testing.T, y *yard) {
 	check(t, y.jails.SetCPULimit(0))
 	equal(t, hasQuota(b), throttles)
 
-	done := b.current().jail.Excuse() // as for a capture
+	done := b.current().jail.KeepThawed() // as for a capture
 	equal(t, givesWay(b), false)
 	equal(t, hasQuota(b), false)
 	done()

@@ -100,6 +100,6 @@ func (rt *Runtime) CaptureRemains(ctx context.Context, layer *os.File, note []by
 	if err != nil {
 		return nil, err
 	}
-	rt.cfg.Scratch.Hold(root.Packs)
+	rt.cfg.Scratch.Retain(root.Packs)
 	return &Capture{Root: root, Needs: cpuclass.WithLevel("", level), release: sync.OnceFunc(func() { rt.cfg.Scratch.Release(root.Packs) })}, nil
 }

@@ -98,7 +98,7 @@ func (cs *captures) takeFiles(ctx context.Context, sink *pack.ScratchWriter, all
 func (p *parking) dropProcesses() {
 	s := p.sandbox
 	if r := s.current(); r != nil {
-		s.commands.Hold() // these deaths are no results
+		s.commands.StopPipes() // these deaths are no results
 		s.launcher.retire(r)
 	}
 	s.services.Close()

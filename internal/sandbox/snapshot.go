@@ -36,7 +36,7 @@ func (s *Sandbox) BeginSnapshot(ctx context.Context) (*Capture, error) {
 	c.release = func() { callOff(); release() }
 	c.onTrial = func() { close(admitted) }
 	c.awaitTrial = func() error { <-done; return refusal }
-	s.rt.cfg.Scratch.Hold(c.Root.Packs)
+	s.rt.cfg.Scratch.Retain(c.Root.Packs)
 	go func() {
 		defer close(done)
 		_, err := watched(ctx, s, func(ctx context.Context) (any, error) {

@@ -104,7 +104,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	s.gate.TryAcquire(wholeGate)
 	defer s.gate.Release(wholeGate)
-	rt.cfg.Scratch.Hold(s.Scratch.origin)
+	rt.cfg.Scratch.Retain(s.Scratch.origin)
 	if err := rt.add(s); err != nil {
 		rt.cfg.Scratch.Release(s.Scratch.origin)
 		s.stalls.Close()

@@ -179,7 +179,7 @@ func (t *trials) restore(outer context.Context, c *Capture, kind trialKind) erro
 	ended := make(chan error, 1)
 	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot || kind == forRollback, trial: true}
 	opts.BeforeRunning = func() error { return errRebuilt }
-	rt.cfg.Scratch.Hold(root.Packs)
+	rt.cfg.Scratch.Retain(root.Packs)
 	go func() {
 		err := panics.Catch(func() error {
 			_, err := rt.Start(ctx, root, opts)

@@ -37,7 +37,7 @@ func BenchmarkIdle(b *testing.B) {
 	b.Cleanup(server.Close)
 	c := clustertest.Start(b, "--hosts", "1", "--monitor", "--store", "s3://key:secret@"+server.Listener.Addr().String()+"/bucket?tls=0")
 	r := &rig{ctx: b.Context(), yard: c.AcceptInterrupted().Client, task: work.NewJob(work.Weight, *seed).Task(0)}
-	defer r.task.Hold()()
+	defer r.task.Retain()()
 	r.prepare()
 	store.slow.Store(true)
 	idle := idleCPU()

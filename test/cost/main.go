@@ -50,7 +50,7 @@ func main() {
 		r.preemption()
 		return
 	}
-	defer r.task.Hold()()
+	defer r.task.Retain()()
 	r.prepare()
 	measures := map[string]func(){"forks": r.forks, "resumes": r.resumes, "calls": r.calls, "empty": r.empty, "memory": r.memory}
 	for part := range strings.SplitSeq(*parts, ",") {

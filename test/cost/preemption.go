@@ -50,7 +50,7 @@ func (r *rig) fillHost() (rollouts []preempted) {
 	var mu sync.Mutex
 	options := client.Options{Host: "host0", Queue: time.Minute}
 	forEach(work.NewJob(work.Weight, *seed).Groups(*tasks, *tasks), runtime.NumCPU(), func(group work.Group) error {
-		defer group.Task.Hold()()
+		defer group.Task.Retain()()
 		snap, _ := r.snapshotOf(group.Task, options, func(string, ...time.Duration) {})
 		boxes, err := snap.Fork(r.ctx, work.Width, options)
 		must(err)

@@ -152,7 +152,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.plan.Shared = p.shared()
 	step.plan.Readings = p.readings()
 	step.plan.Watch = Watch{
-		Memory:       p.usedLately(Low) || p.overfull() || p.readings().Pinned > p.settings.Marks[Low]/2 || len(p.queue.waiting) > 0,
+		Memory:       p.usedLately(Low) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[Low]/2 || len(p.queue.waiting) > 0,
 		Growth:       p.roomIsShort(),
 		ActiveWithin: p.activeWithin(),
 	}

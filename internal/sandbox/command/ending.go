@@ -68,7 +68,7 @@ func (t *Table) signal(ctx context.Context, r *Run, c *command, signal unix.Sign
 
 // killInside kills a command's process group or its whole session. Its first process then counts as ended, reaped or not.
 func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession bool) error {
-	defer r.Jail.Excuse()() // a frozen process does not die, and a frozen init does not say so
+	defer r.Jail.KeepThawed()() // a frozen process does not die, and a frozen init does not say so
 	t.mu.Lock()
 	ended, pid := c.Exit != nil, c.Info.Pid
 	c.lastCall = c.lastCall || c.Ending != nil // nobody wants to wait for its filter
@@ -181,7 +181,7 @@ func (o *output) checkDrained() bool {
 // endIfOverLocked ends c if nothing more is to be waited for, not even for a while.
 func (t *Table) endIfOverLocked(c *command) bool {
 	out, errs := &c.outputs[0], &c.outputs[1]
-	if t.held {
+	if t.pipesStopped {
 		return false
 	}
 	drained := out.checkDrained()
@@ -221,7 +221,7 @@ func (t *Table) watchEndingLocked(c *command) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		watched := func() bool { return t.disconnects == jail && c.Ending != nil && t.Life.Err() == nil }
-		if watched() && !t.held && !t.endIfOverLocked(c) {
+		if watched() && !t.pipesStopped && !t.endIfOverLocked(c) {
 			t.judgeEndingLocked(c, watched)
 		}
 		if watched() {
@@ -239,7 +239,7 @@ func (t *Table) judgeEndingLocked(c *command, watched func() bool) {
 	}
 	stuck := quiet >= endingQuiet && (c.outputs[0].reading || c.outputs[1].reading)
 	busy, filtered := t.lookAtEndingLocked(c, stuck)
-	if !watched() || t.held {
+	if !watched() || t.pipesStopped {
 		return
 	}
 	if c.filtered && !filtered { // it has done, and what follows it gets the usual time

@@ -18,18 +18,18 @@ import (
 
 // This is how the command table takes part in a capture, and moves from one jail to the next.
 
-// Hold stops all new use of the pipes, until Release or Connect.
-func (t *Table) Hold() {
+// StopPipes stops all new use of the pipes, until StartPipes or Connect.
+func (t *Table) StopPipes() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held, t.stirred = true, t.transfers > 0
+	t.pipesStopped, t.stirred = true, t.transfers > 0
 }
 
-// Release undoes Hold.
-func (t *Table) Release() {
+// StartPipes undoes StopPipes.
+func (t *Table) StartPipes() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held = false
+	t.pipesStopped = false
 	t.settleLocked()
 	for _, c := range slices.Clone(t.list) { // an end tidies the list
 		if c.Ending != nil {
@@ -210,7 +210,7 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	}
 	t.tidyLocked()
 	t.mu.Unlock()
-	t.Release()
+	t.StartPipes()
 	return nil
 }
 
@@ -223,7 +223,7 @@ func (t *Table) Disconnect() {
 			c.EarlierOomKills = t.killsDuring(c)
 		}
 	}
-	t.run, t.held, t.deferred = nil, true, nil
+	t.run, t.pipesStopped, t.deferred = nil, true, nil
 	t.disconnects++
 	for _, c := range t.list {
 		if !c.Info.Pty {

@@ -15,7 +15,7 @@ import (
 // Until then the first read, the first stat and the first listing of each path are interrupted too.
 //
 // A process could notice lost time if it had anything to do meanwhile: it was runnable, it waited for us, or a timer of
-// its fell due. Whatever holds a sandbox up looks for that in its own way. See journal/bug-background-time.md.
+// its fell due. Whatever holds a sandbox up looks for that in its own way. See journal/bugs/background-time.md.
 
 // mostMarks is how many are kept apart.
 const mostMarks = 32

@@ -141,7 +141,7 @@ func (t *Table) pump(c *command, o *output, file *os.File) {
 func (t *Table) read(c *command, o *output, file *os.File) (more, flooding bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.awaitCallerLocked(c, o, file); o.file == file && (t.held || c.hasHadEnough(o)); {
+	for t.awaitCallerLocked(c, o, file); o.file == file && (t.pipesStopped || c.hasHadEnough(o)); {
 		_ = t.waitLocked(context.Background()) // fails only with its context
 	}
 	if o.file != file {
@@ -231,7 +231,7 @@ func (t *Table) feed(c *command, file *os.File) {
 	defer t.notifyLocked()
 	for c.input == file {
 		switch {
-		case t.held:
+		case t.pipesStopped:
 			_ = t.waitLocked(context.Background()) // fails only with its context
 		case c.unfed() == 0 && c.Stdin.Closing:
 			t.closeInputLocked(c)
@@ -266,7 +266,7 @@ func (t *Table) writeLocked(c *command, file *os.File) {
 		t.mu.Unlock()
 		events := hostend.Await(file, unix.POLLOUT) // the caller notices a close
 		t.mu.Lock()
-		if events == unix.POLLHUP && c.input == file && !t.held {
+		if events == unix.POLLHUP && c.input == file && !t.pipesStopped {
 			t.closeInputLocked(c)
 		}
 	case err != nil:

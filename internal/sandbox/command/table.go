@@ -62,8 +62,8 @@ type Table struct {
 	// disconnects counts the jails that it has outlasted.
 	disconnects int
 	// While held, no pipe is read or written, and exits wait in deferred.
-	held     bool
-	deferred []exit
+	pipesStopped bool
+	deferred     []exit
 	// transfers counts the reads, writes and closes of pipes that are under way. A capture waits for them.
 	// stirred says that there were some when the table was last held.
 	transfers int
@@ -141,7 +141,7 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 
 // NewTable returns one that is held until Connect. It takes saved, which may be nil. A child forgets the keys.
 func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
-	t := &Table{Config: cfg, host: h, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
+	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
@@ -338,7 +338,7 @@ func (t *Table) HearExits() jail.OnExit {
 			return
 		}
 		t.deferred = append(t.deferred, exit{pid, status, used})
-		if !t.held {
+		if !t.pipesStopped {
 			t.settleLocked()
 		}
 	}

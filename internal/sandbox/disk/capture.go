@@ -161,7 +161,7 @@ func (d *Disk) Retained() []pack.ID {
 // remember makes next the last capture. d.capturing must be held.
 func (d *Disk) remember(next *layer) {
 	if scratch := d.pool.config.Scratch; scratch != nil {
-		scratch.Hold(next.packs)
+		scratch.Retain(next.packs)
 		scratch.Release(d.last.packs)
 	}
 	d.last = next

@@ -84,7 +84,7 @@ type Jail struct {
 	control  *control
 	pid      int
 	pidfd    *os.File
-	stall    stall
+	freezer  freezer
 	machines *machines
 	shown    Machine // zero until its files are held
 	network  *egress.Network
@@ -132,7 +132,7 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	}
 	if opts.CPUWeight != 0 && opts.CPUWeight != 100 {
 		errs = append(errs, j.group.SetCPUWeight(opts.CPUWeight))
-		j.changeStall(func(s *stall) { s.weight = opts.CPUWeight })
+		j.changeFreezer(func(s *freezer) { s.weight = opts.CPUWeight })
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err
@@ -212,7 +212,7 @@ func (j *Jail) kill() {
 	j.control.mu.Lock()
 	j.control.onExit = nil
 	j.control.mu.Unlock()
-	j.changeStall(func(s *stall) { s.wrap, s.excused, s.spared = nil, s.excused+1, s.spared+1 }) // for good
+	j.changeFreezer(func(s *freezer) { s.wrap, s.keptThawed, s.spared = nil, s.keptThawed+1, s.spared+1 }) // for good
 	// Init's exit would kill the rest too, but only once init is scheduled.
 	if _, err := j.group.SignalKill(); err != nil {
 		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)

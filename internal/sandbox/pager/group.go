@@ -183,7 +183,7 @@ func (g *Group) newSpace(fd int, uffd userfault) (*Space, error) {
 	s := &Space{group: g, id: g.pager.lastID.Add(1), uffd: uffd, seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
 	var err error
 	if keeper := g.pager.cfg.Keeper; keeper != nil {
-		if err = keeper.Hold(s.id, fd); err != nil {
+		if err = keeper.Retain(s.id, fd); err != nil {
 			err = fmt.Errorf("handing over a userfaultfd: %w", err)
 		}
 	}

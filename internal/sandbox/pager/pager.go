@@ -56,8 +56,8 @@ type Range = tracee.Range
 
 // A Keeper holds a second reference to descriptors, in a process that kills every sandbox before it lets them go.
 type Keeper interface {
-	// Hold returns once the reference exists.
-	Hold(id uint64, fd int) error
+	// Retain returns once the reference exists.
+	Retain(id uint64, fd int) error
 	Release(id uint64)
 }
 

@@ -9,7 +9,7 @@ import (
 
 // A child shares the pages that its parent has, and gets a copy of its own of each that was absent. So a process that begins to
 // fork workers is given its pages back first. Nothing announces a fork, and the kernel takes no page during one, so that needs a stop.
-// See journal/bug-offload-multiplies-workers.md.
+// See journal/bugs/offload-multiplies-workers.md.
 const (
 	// leastForWorkers is the absent memory that is worth the stop.
 	leastForWorkers = 16 << 20

@@ -23,9 +23,9 @@ const (
 	acceptRetry = 100 * time.Millisecond
 )
 
-// Hold stops all use of the sockets, until Release or Connect. The programs must be frozen: it first accepts what they have
+// StopSockets stops all use of the sockets, until StartSockets or Connect. The programs must be frozen: it first accepts what they have
 // connected, as the listener is not captured.
-func (t *Table) Hold() {
+func (t *Table) StopSockets() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for !t.held && t.listener != nil && t.acceptLocked() == nil {
@@ -33,8 +33,8 @@ func (t *Table) Hold() {
 	t.held = true
 }
 
-// Release undoes Hold.
-func (t *Table) Release() {
+// StartSockets undoes StopSockets.
+func (t *Table) StartSockets() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.held = false
@@ -121,7 +121,7 @@ func (t *Table) Connect(listener *os.File, streams map[uint64]*os.File) (err err
 		}
 	}
 	t.mu.Unlock()
-	t.Release()
+	t.StartSockets()
 	if listener != nil {
 		go t.acceptAll(listener)
 	}

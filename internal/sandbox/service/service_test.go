@@ -131,8 +131,8 @@ func TestHoldsLoseNothing(t *testing.T) {
 	ctx, done := context.WithCancel(t.Context())
 	go func() { asking.Wait(); done() }()
 	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		p.Hold()
+		p.StopSockets()
 		must(p.Save(t.Context(), true))
-		p.Release()
+		p.StartSockets()
 	}
 }
