@@ -16,5 +16,6 @@ The log also showed why collections took 7 to 15 s with all services up. Each ne
 - A role that starts without the store waits, as it does for etcd. `forkyard up` still gives up after 30 s.
 
 **Tests.** `TestACollectionThatHasSweptDoesNotWaitOutAnOutage`, `TestACollectionDoesNotChaseARunningChain` and `TestAJanitorThatStartsWithoutTheStoreWaitsForIt`. Each failed first.
+The two scenes then held P62 on that seed. That shows little: the store was younger, and the call ended in the gap. All eight have not been run again.
 
 **What remains.** Deleting garbage needs etcd and the store together, and here took 7.4 s of the gap's 8.2. With a shorter gap the call would again be undecided for three minutes, since P62 counts outages too.

@@ -38,7 +38,7 @@ etcd held 94 MB after the forks, 660 after a preemption and 1,031 after two, in 
 - **Calls were held by the gateways' machines,** which were over 90% busy: 0.36 ms for each call of the Go client, which has no shared connection. 30,000 a second beside rollouts want about 20 cores.
 - **The first run's second pause was the rig's failure,** and began before the kill. MinIO was saturated, late tries were cancelled, and each took its connection with it. 500 hosts on one address then used up its 16,384 ports,
   and spent half their CPU in `connect`. Late renewals made it worse, as each host then extends its term through the store every second. `scale -role store` is the second run's store.
-- **A wrong guess.** In the second run most groups waited to commit while etcd answered in 8 to 34 ms on average, so we blamed the rests between slow batches. An eighth of them (2953e121, taken out again) gained the pause 5 s and let terms run out.
+- **A wrong guess.** In the second run most groups waited to commit while etcd answered in 8 to 34 ms on average, so we blamed the rests between slow batches. An eighth of them (e9136713, taken out again) gained the pause 5 s and let terms run out.
   It may be what gained the resume 12 s; the port changed in the same run.
 - **The listing sets the pace of a batch by label.** The third run's hosts were busy for 35 s of the pause, and then idle for 28, which is how long a listing of a million takes. A pause makes a second one, for latecomers. The resumes and the destroy took 27 to 30 s too.
   [waves.md](../waves.md) has what came of that.
