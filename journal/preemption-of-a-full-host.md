@@ -47,7 +47,20 @@ So a GET costs as much as 800 KiB do. On the idle machine a stored GiB cost Ceph
 5. **Three times as many sandboxes are captured at once** while the store is quick and staged packs have room (`host/pause_window.go`). A slow link still gets them one after another.
 6. **The buffers of packs are used again.** A hedged PUT could read its data after the call had returned, so it is now only lent to the tries (`blob/loan.go`).
 
+## At full size
+**Both bars are missed.** These are runs of the main job with Ceph and probes on 32 cores, made for [another question](short-of-the-limit.md), so the policy differed between them.
+The old build ran once, on another VM, and they did not alternate. Steps 3 to 6 were not timed alone, nor apart from the huge buffers.
+
+| | Bar | ca21a902 | a26efc57, with all six steps |
+|---|---|---|---|
+| Pause, s | 10 | 20.4 | 19.4, 16.4, 18.8, 20.0, 15.4, 16.0 |
+| Resume, s | 6 | 11.8 | 9.6, 8.9, 9.3, 9.7, 8.4, 8.3 |
+
+The pause now keeps 20 to 24 cores busy, and reads 1,050 to 1,200 MiB/s, about 19 GiB. We expected more of steps 4 and 5, and do not know whether the disk is still the limit.
+Our processes hold 3.0 to 3.4 GiB meanwhile, where they held 2.6. If step 5 shows no gain alone, it should go. The resume keeps 19 to 21 cores busy.
+
 ## Not built
 - **Fetching each rollout's own pages before the resume answers.** Half the rollouts are graded, and the host cannot know which. It would double the resume's bytes, to speed up a next turn that takes 1 s for all of them together.
 - **Unmounting later.** The resume follows at once on the same cores, and would pay for it.
 - **MD5 in vector lanes.** It needs many packs at the same moment, and there are about two.
+- **Staging files and snapshots.** A pause to Ceph writes under 1 MiB a sandbox to the disk as it is. A snapshot's scratch stays in any case, as the next capture builds on it.
