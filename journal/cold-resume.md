@@ -12,20 +12,38 @@ processes, beside the store's log. One resume of 119 ms, on four cores of a busy
 | 16 | The restore, where a warm one takes 11. It competes with the filling of its base. |
 | 5 | Back to the client, and the command's way there and back |
 | 30 | Six GETs in a row: four pages of the heap, a directory and a file |
-| 29 | The command: 22 lookups, some 30 faults, and the 14 ms that a resident sandbox takes too |
+| 29 | The command: 22 lookups, some 30 faults, and the 14 ms that a warm fork takes too |
 
 The old benchmark resumes one sandbox again and again, and so it has learnt its working set. After a preemption it has run only on a warm host. `Idle/firstcold` times that, and showed two more GETs in a row.
-One was for the chunk where Python's objects meet its random heap, which is no bargain and so was not guessed. The other was for a page of its own that lay beside a faulting one, which two answers in five meet.
+One was for the chunk where Python's objects meet its random heap, which is no bargain and so was not guessed. The other was for a page of its own that lay beside a faulting one, which by our reckoning two answers in five meet.
 
 ## Steps
 - **The manifest comes with what precedes it,** 128 KiB. For a small save that is its changed directories and nodes. This is the resume bundle with no new object, and nothing for compaction to carry.
-- **A pack's file is made while its GET flies.** Making one took as long as the GET's own overhead, on an ext4 that had just deleted many.
+- **A pack's file is made while its GET flies.** Making them was 3% of all CPU, on an ext4 that had just deleted many. Elsewhere it will gain less.
 - **Lookups are rehearsed.** A working set has the names near the top of the tree, absent ones too, as hints with no ranges, which older builds read as before. Deeper names would fill it with whatever the last commands read.
   The directories are fetched first: a thread that waits behind another's lookup cannot be killed.
 - **A restore maps what the base has of the working set,** beside its last stages. A fork's first answer has 10 faults in place of 21. A waking process has no working set, and goes by the pages that it has written.
 - **The largest guesses get a chunk more at each end.**
 - **Afterwards, a host with nothing else to fetch gets the sandbox's scattered pages,** up to 2 MiB, and the directories beside those that it has read in, up to 512 KiB.
 - A capture reads scattered pages on several threads.
+
+## Each step alone
+e76c9990 turns one step off in each round, in turn, on one cluster. These are medians of one run, of 25 to 60 rounds each, on four cores of a machine whose load rose to 680.
+So they give a direction and little more. **Under about 5% they are noise,** and three runs on an idle machine are still owed.
+
+| Without | First cold resume, ms |
+|---|---|
+| Nothing | 152 |
+| What precedes the manifest | 154 |
+| The file made early | 166 |
+| The rehearsal | 164 |
+| The mapping | 169 |
+| The chunk more | 163 |
+| What is fetched afterwards | 162 |
+| All six | 181 |
+
+Without the mapping a fork took 85.0 ms for 82.4, and a wake 53.6 for 53.3. Without its threads a capture stopped for 29.0 for 27.2.
+So the bytes before the manifest, and the mapping in a wake, have shown no gain by themselves. Guessing less, which that commit also has, took 174.
 
 ## All together
 `BenchmarkIdle`, seed 4117, 40 rounds, three runs in turn. Five clusters ran at once on an idle AMD EPYC of 32 cores, each on 5. The machine was a quarter slower in the third pair.
