@@ -8,6 +8,8 @@ All of it ran on three cores of a busy machine unless it says otherwise. The rig
 |---|---|---|---|---|---|---|---|
 | 812724 | 038baaa8 | 2, with `-programs`; **stopped** in the second | 661 | 0 | 6,704 | 20 | P56; P70 and P92 (KN-12) |
 | 235437 | f3661d9b | 13 | 650 | 84 | 4,802 | 24 | P22 (CHK-7), P31, P52 |
+| 598489 | edee45ec | 16, on eight cores: faults of hosts, gateways and etcd, and the four of `trainer.go` | 650 | 87 | 15,889 | 24 | P22 (CHK-7) |
+| 285933 | 8916dbcf | 5, on eight cores: faults of the store and of caches | 370 | 19 | 6,572 | 22 | None |
 
 The other plants had no place in those records.
 
@@ -15,6 +17,8 @@ The other plants had no place in those records.
   ("its host stood still"), which breaks P56. The end, with P6 and P34, was not reached.
 - **235437:** five of ten failovers took 30 to 41 s. Each loss was known in 13 to 15 s; the resume then took 8 to 18 s, and the guest's check 6 to 11 s. Builds and trials shared the cores.
   Two programs' own `timeout`s fired beside a fault of another node, after 7 and 8 s of reported waits, which fits CHK-21.
+- **On eight cores** all 14 failovers took at most 16.1 s with services up, in the same scenes too. That blames the three cores, but the seed and the commit differ.
+- 28 of the 49 scenes ran on neither of the last two commits, and those runs had no `-programs`.
 - A flaw of the rig, left as it is: `settle` inside "host shut down" can restart a gateway that the second fault has killed. It shortens that fault, and is noted as "a role exited by itself".
 
 ## Trials with real clients
@@ -26,7 +30,7 @@ The other plants had no place in those records.
 | | `stop`, `kill`, `logs` and `cp` hung on a paused container. | The first two work, and the others are refused |
 | | After a plain pause, `inspect` showed `sleep 3` as running, and nothing resumed it. | Fixed; tried again |
 | | `forkyard: ` on stderr does not mark every fault: not a gateway's death, `-t` or `logs -f`. | DK-1 says to score through docker-py |
-| Services, before they were merged | A pause 3 s into an answer of 4 s used up a `timeout` of 6, and `curl -m 6`. Both were scored. | Fixed; a scene has the first |
+| Services, before they were merged | A pause 3 s into an answer of 4 s used up a `timeout` of 6, and `curl -m 6`. Both were scored. | Fixed; tried again, and a scene has the first |
 | | Holding an answer until it is whole fired a read timeout that a direct connection did not. | Events get keep-alives; otherwise `Interrupted` |
 | | A timeout while the service could not be reached was scored. | Fixed, with a test |
 | | A client that closes its sending half gets a reset. | Documented |
@@ -50,7 +54,7 @@ These held:
 - A service's secret was in no listing, role's log or file of the store. It is in etcd, in the clear.
 
 ## Changes to existing tests
-All since 6228bacc were read. Those not listed follow a renamed field or a changed signature, add a case, or are in a benchmark's driver.
+All from 6228bacc to 8916dbcf were read. Those not listed follow a renamed field or a changed signature, add a case, or are in a fixture or a benchmark's driver.
 
 | Change | As strict? |
 |---|---|
