@@ -8,7 +8,7 @@ All of it ran on three cores of a busy machine unless it says otherwise. The rig
 |---|---|---|---|---|---|---|---|
 | 812724 | 038baaa8 | 2, with `-programs`; **stopped** in the second | 661 | 0 | 6,704 | 20 | P56; P70 and P92 (KN-12) |
 | 235437 | f3661d9b | 13 | 650 | 84 | 4,802 | 24 | P22 (CHK-7), P31, P52 |
-| 598489 | edee45ec | 16, on eight cores: faults of hosts, gateways and etcd, and the four of `trainer.go` | 650 | 87 | 15,889 | 24 | P22 (CHK-7) |
+| 598489 | edee45ec | 17, on eight cores: faults of hosts, gateways and etcd, and the four of `trainer.go` | 650 | 87 | 15,889 | 24 | P22 (CHK-7) |
 | 285933 | 8916dbcf | 5, on eight cores: faults of the store and of caches | 370 | 19 | 6,572 | 22 | None |
 
 The other plants had no place in those records.
@@ -18,7 +18,7 @@ The other plants had no place in those records.
 - **235437:** five of ten failovers took 30 to 41 s. Each loss was known in 13 to 15 s; the resume then took 8 to 18 s, and the guest's check 6 to 11 s. Builds and trials shared the cores.
   Two programs' own `timeout`s fired beside a fault of another node, after 7 and 8 s of reported waits, which fits CHK-21.
 - **On eight cores** all 14 failovers took at most 16.1 s with services up, in the same scenes too. That blames the three cores, but the seed and the commit differ.
-- 28 of the 49 scenes ran on neither of the last two commits, and those runs had no `-programs`.
+- 27 of the 49 scenes ran on neither of the last two commits, and those runs had no `-programs`.
 - A flaw of the rig, left as it is: `settle` inside "host shut down" can restart a gateway that the second fault has killed. It shortens that fault, and is noted as "a role exited by itself".
 
 ## Trials with real clients
