@@ -62,3 +62,4 @@ Both happen without the stream too.
 ## Credit for each piece
 Credit first came for each MiB. So a caller who took under 256 KiB a second showed its host nothing for four seconds, which counts as stuck, and its command was `Interrupted`.
 `TestOffendersHarmNoNeighbour` failed so once, while its own process was busy grading; that cause is inferred. `TestASlowReaderIsNotTakenForAStuckOne` failed first.
+In `TestOffendersHarmNoNeighbour` on three cores, a host's longest wait for credit fell from 3.3 to 0.4 s, in one run each. The second had a quieter machine.
