@@ -45,3 +45,7 @@ Labels were indexed by family, in a receipt of at most 64. One that is set later
 ## A sandbox's own id
 A variable is stale in a forked process, and a file on the disk or one more mount costs every start. The NIS domain name costs one call in a table that is sent anyway.
 A link to it at `/sys/forkyard/id` was built and taken out: a program that watches all of `/sys` would follow it into `/proc`, where no capture can find a watch.
+
+## What was measured
+Twelve workers ran rollouts in shells, with keys, pauses and grafts, for 110 s, beside 81 collections, while each of two hosts was killed. 317 gave the right bytes, 11 were `SandboxLost`, and `fsck` found nothing.
+Nothing has been timed yet. `scripts/trainer-costs.py` is for that, and has not been run. `TestAGraftDoesNotGrowWithItsTree` counts bytes: a graft of 42,000 files writes under 2,000.
