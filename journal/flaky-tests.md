@@ -294,3 +294,9 @@ under one context of the race detector, also from two threads at once. The throt
 ## An etcd that lost its port
 `test_a_restore_of_etcd_stops_a_collection` hung once. While its etcd was stopped for the backup, something else took its port, and it exited with "address already in use".
 That etcd and the tests' second gateway now keep their ports bound (`tests/ports.py`).
+
+## An overfull host that is also short of cores
+`TestAnOverfullHostMakesProgress` failed on 7cb4d36f: 12 calls waited five minutes. The whole machine was over twice as slow as usual then, for no reason that we found: an emulated guest booted in 67 s, not 29.
+The test shared four cores with three other clusters. It takes 57 s alone, took 182 to 273 s beside them, and also fails on ca21a902 with half a core.
+It is now not parallel, so it has its lane's cores. Its limits, workload and seed are unchanged, but **it meets less contention than it did, and the system is not fixed.**
+Turns are uneven: two sandboxes had not finished their first call while others were on their third. That is OF-1. A displaced sandbox's resume is refused and asked again, so it probably loses its place.
