@@ -38,8 +38,8 @@ def rewrite():
     return f"{intact} {count()}"`
 
 // Sandboxes that were admitted while small grow to three times their host's memory, on a disk of three times that memory.
-// It is not parallel, as it needs more than the half core that three other clusters can leave it. See journal/flaky-tests.md.
 func TestAnOverfullHostMakesProgress(t *testing.T) {
+	t.Parallel()
 	const heapMiB, leastRounds = 64, 3
 	c := clustertest.StartOnSmallDisk(t, 3**overfullMiB, "--hosts", "1", "--host-memory", fmt.Sprint(*overfullMiB, "MiB"), "--monitor").AcceptInterrupted()
 	ctx := t.Context()
