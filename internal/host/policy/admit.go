@@ -99,10 +99,6 @@ type queue struct {
 	longIdle time.Duration
 }
 
-// A command that is short of cores needs several turns, and would otherwise wait through the whole queue for each.
-// So it keeps its place for turnsInPlace more. After those, one that never ends keeps nobody out.
-const turnsInPlace = 3
-
 // Ask queues a request. It returns the requests that may now go ahead, which may include this one.
 func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted []Ticket) {
 	q := &p.queue
@@ -112,11 +108,6 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 	case Command:
 		r.since -= min(p.historyOf(r.Sandbox).spent, p.settings.MaxHeadStart)
 		p.noteGap(r.Gap)
-	case Wake:
-		if h := p.historyOf(r.Sandbox); h.commands > 0 && h.wakesInPlace > 0 {
-			r.since = min(r.since, h.place)
-			h.wakesInPlace--
-		}
 	case Resume, Branch, Group:
 		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, disk: max(r.Files, r.OpenFiles), sandboxes: r.Count}
 	}
@@ -249,10 +240,7 @@ func (p *Policy) admit(now time.Duration, r *request) {
 	r.grantedAt = now
 	if r.Kind == Command {
 		q.slots = append(q.slots, r)
-		h := p.historyOf(r.Sandbox)
-		if h.commands++; h.commands == 1 {
-			h.place, h.wakesInPlace = r.since, turnsInPlace
-		}
+		p.historyOf(r.Sandbox).commands++
 	}
 	if r.Kind == Command || r.Kind == Wake {
 		p.beginTurn(now, r)

@@ -48,9 +48,6 @@ type Policy struct {
 
 // history is what a Policy remembers of one sandbox.
 type history struct {
-	// place is that in the queue of its oldest command, which wakesInPlace more wakes may take.
-	place        time.Duration
-	wakesInPlace int
 	// seen is the last sample that had it.
 	seen time.Duration
 	// run is forgotten when the sandbox wakes.
