@@ -296,7 +296,21 @@ under one context of the race detector, also from two threads at once. The throt
 That etcd and the tests' second gateway now keep their ports bound (`tests/ports.py`).
 
 ## An overfull host that is also short of cores
-`TestAnOverfullHostMakesProgress` failed on 7cb4d36f: 12 calls waited five minutes. The whole machine was over twice as slow as usual then, for no reason that we found: an emulated guest booted in 67 s, not 29.
-The test shared four cores with three other clusters. It takes 57 s alone, took 182 to 273 s beside them, and also fails on ca21a902 with half a core.
-It is now not parallel, so it has its lane's cores. Its limits, workload and seed are unchanged, but **it meets less contention than it did, and the system is not fixed.**
-Turns are uneven: two sandboxes had not finished their first call while others were on their third. That is OF-1. A displaced sandbox's resume is refused and asked again, so it probably loses its place.
+`TestAnOverfullHostMakesProgress` passed in CI on 96dc3f1b, and failed on 7cb4d36f: 12 calls waited five minutes. **It is not fixed.** That is OF-1.
+The test shares four cores with three other clusters. It takes 57 s alone, took 182 to 273 s beside them, and also fails on ca21a902 with half a core.
+The machine was slower in the run that failed: an emulated guest booted in 67 s, not 29. Earlier runs took 39 to 55 s, so the fast run was the odd one. We do not know why.
+
+Turns are uneven: two sandboxes had not finished their first call while others were on their third. Our first guess, that a refused resume loses its place, was wrong.
+A second reader found that a displaced sandbox's wake goes to the back of the queue, and that its running call does not pass `AdmitCommand` again.
+
+| Try | Result |
+|---|---|
+| d350e1a4: the test is not parallel, so it has its lane's cores | Taken out. The second reader found it less strict, which the rule on fault tests forbids. |
+| 29ce9dd3: a command that is parked midway keeps its place for a few turns | Taken out. In CI 8 calls still timed out. Waits for wakes fell from 5,526 s to 3,384 in all, and waits for commands rose from 3,279 to 5,952. On one core, 26 calls timed out without it and 27 with it (one run each). |
+
+Not tried: giving a returning call a whole turn, and lengthening a turn by the time that it waited for cores.
+
+## The stock guests on a slow machine
+On 29ce9dd3 `TestDoctorFromABusyShell` failed in an emulated guest whose kernel lets only a tracer write code: `doctor`'s own cluster had not started by its deadline. The host was ready, and then its writes to etcd went unanswered.
+Later a host in a guest lost its term, also with etcd unanswered. The suite had passed on 96dc3f1b in 152 s, and had not ended here after 12 minutes.
+The comparison above ran beside it on cores of the same machine, which may have starved the guest. The cause is not shown.

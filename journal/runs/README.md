@@ -15,6 +15,7 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Forty real hosts, with a slow disk and a silent node](forty-hosts.md)
 - [An independent check after the pager and the policy were rewritten](independent-check-2.md)
 - [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
+- [A small main job for two hours](long-run.md)
 - [Runs of the main job, before and during the speed work](main-job-runs.md)
 - [Runs beside offenders](neighbour-runs.md)
 - [One host before the pager](performance-before-the-pager.md)
