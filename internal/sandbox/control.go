@@ -28,6 +28,8 @@ type Activity struct {
 	Priority                jail.Priority
 	// LastRan is when the meter last found that it had used CPU. That is at most about a second late.
 	LastRan time.Time
+	// Blocked says that at the last look it waited for its host, and wanted no core.
+	Blocked bool
 }
 
 // attendedLocked reports whether a call is under way. One that waits for a service is as good as none: an agent inside makes its whole rollout in one.
@@ -38,6 +40,7 @@ func (s *Sandbox) Activity() Activity {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.attendedLocked(), LastCall: s.idleSince, ResidentSince: s.residentSince}
+	a.Blocked = s.reading.blocked.Load()
 	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
 	if s.run != nil {
 		a.Priority = s.run.jail.Priority()

@@ -28,8 +28,9 @@ type reading struct {
 	waitingSince time.Time
 	run          *run
 	threads      threadWatch
-	// lastRan is for Activity, and counts from Runtime.began.
+	// These are for Activity. lastRan counts from Runtime.began.
 	lastRan atomic.Int64
+	blocked atomic.Bool
 }
 
 // waiters counts the threads of all sandboxes that wait for each part.
@@ -98,6 +99,7 @@ func (g *reading) measure(status *health.Status, all waiters) {
 		g.waitingSince = since
 	}
 	g.at, g.status, g.look = now, status, look
+	g.blocked.Store(look.Waiting() > 0 && look.Threads[stall.Runnable] == 0 && look.Used+look.Delayed < look.Elapsed/4)
 	if look.Used > 0 {
 		g.lastRan.Store(int64(time.Since(s.rt.began)))
 	}

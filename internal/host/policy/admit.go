@@ -262,12 +262,26 @@ func (p *Policy) slotLimit() int {
 	queued := slices.ContainsFunc(p.queue.waiting, func(r *request) bool { return r.why == CoresBusy })
 	switch {
 	case !p.usedLately(Low):
-	case p.sample.Runnable > 1:
+	case p.sample.Runnable > 1 && p.nearLimit():
 		return slots
-	case queued || p.usedLately(Emergency):
+	case p.sample.Runnable > 1:
+		return slots + min(p.blockedSlots(), slots)
+	case p.usedLately(Emergency):
 		return 2 * slots
+	case queued:
+		return 2*slots + min(p.blockedSlots(), 2*slots)
 	}
 	return math.MaxInt
+}
+
+// blockedSlots counts the commands that wait for the disk. One that may not need it should not queue behind those.
+func (p *Policy) blockedSlots() (count int) {
+	for _, r := range p.queue.slots {
+		if h := p.history[r.Sandbox]; h != nil && h.cpu.blocked {
+			count++
+		}
+	}
+	return count
 }
 
 // judgeHost judges a request that brings sandboxes, by everything but memory.

@@ -16,6 +16,7 @@ type cpuHistory struct {
 	refused  float64
 	// progressed is when it was last seen to use CPU, or to be waking.
 	progressed time.Duration
+	blocked    bool
 }
 
 func (st *step) prioritise(elapsed time.Duration) {
@@ -26,6 +27,7 @@ func (st *step) prioritise(elapsed time.Duration) {
 		if s.CPU > h.total || s.Waking {
 			h.progressed = st.sample.Now
 		}
+		h.blocked = s.Blocked
 		burst := st.settings.CPUBurst * time.Duration(cmp.Or(s.Weight, 100)) / 100
 		// No more than two bursts count, so that even a long build is forgotten in about one CPUWindow.
 		h.recent = min(time.Duration(kept*float64(h.recent))+max(s.CPU-h.total, 0), 2*burst)

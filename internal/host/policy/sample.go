@@ -70,6 +70,8 @@ type Sandbox struct {
 	// InCall says that a call is under way, and Queued that one waits to begin. LastCall is when the last one ended.
 	InCall, Queued bool
 	LastCall       time.Duration
+	// Blocked says that it waits for its pages or the disk, and wants no core.
+	Blocked bool
 	// Acting is the slow action that is under way, if any.
 	Acting Verb
 
