@@ -5,9 +5,11 @@ import "math"
 // At the host's hard limit every thread that allocates must reclaim, from hundreds of cgroups, and so must the offloads that
 // would end that. These are the last steps before it. See journal/short-of-the-limit.md.
 
+func (p *Policy) lastMark() uint64 { return (p.ofLimit(Critical) + p.ofLimit(Emergency)) / 2 }
+
 // nearLimit is false of a host that is full only of page cache, which the kernel frees cheaply.
 func (p *Policy) nearLimit() bool {
-	return p.sample.Memory.Used > (p.ofLimit(Critical)+p.ofLimit(Emergency))/2 && p.workingSet() > p.ofLimit(Low)
+	return p.sample.Memory.Used > p.lastMark() && p.workingSet() > p.ofLimit(Low)
 }
 
 // returns is Plan.Returns. Waiting helps only while much is on its way out. What is granted takes a few steps to show.

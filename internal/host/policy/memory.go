@@ -156,10 +156,10 @@ func (p *Policy) pauses() int {
 func (p *Policy) reclaim() (actions []Action) {
 	for _, rung := range []struct {
 		verb  Verb
-		above Mark
-	}{{DropUnused, High}, {DropIdleFamily, Critical}, {DropFiles, Critical}} {
-		if target := p.ofLimit(rung.above); p.sample.Memory.Used > target {
-			actions = append(actions, Action{Verb: rung.verb, Why: UsedMemory, Bytes: target})
+		above uint64
+	}{{DropUnused, p.ofLimit(High)}, {DropIdleFamily, p.ofLimit(Critical)}, {DropFiles, p.lastMark()}} {
+		if p.sample.Memory.Used > rung.above {
+			actions = append(actions, Action{Verb: rung.verb, Why: UsedMemory, Bytes: rung.above})
 		}
 	}
 	return actions
