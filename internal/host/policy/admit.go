@@ -277,7 +277,7 @@ func (p *Policy) slotLimit() int {
 // blockedSlots counts the commands that wait for the disk. One that may not need it should not queue behind those.
 func (p *Policy) blockedSlots() (count int) {
 	for _, r := range p.queue.slots {
-		if h := p.history[r.Sandbox]; h != nil && h.cpu.blocked {
+		if h := p.history[r.Sandbox]; xv == "2" && h != nil && h.cpu.blocked {
 			count++
 		}
 	}

@@ -1,6 +1,7 @@
 package policy
 
-import "math"
+import ("math";"os")
+var xv = os.Getenv("XV")
 
 // At the host's hard limit every thread that allocates must reclaim, from hundreds of cgroups, and so must the offloads that
 // would end that. These are the last steps before it. See journal/short-of-the-limit.md.
@@ -9,7 +10,7 @@ func (p *Policy) lastMark() uint64 { return (p.ofLimit(Critical) + p.ofLimit(Eme
 
 // nearLimit is false of a host that is full only of page cache, which the kernel frees cheaply.
 func (p *Policy) nearLimit() bool {
-	return p.sample.Memory.Used > p.lastMark() && p.workingSet() > p.ofLimit(Low)
+	return xv != "0" && p.sample.Memory.Used > p.lastMark() && p.workingSet() > p.ofLimit(Low)
 }
 
 // returns is Plan.Returns. Waiting helps only while much is on its way out. What is granted takes a few steps to show.

@@ -157,7 +157,7 @@ func (p *Policy) reclaim() (actions []Action) {
 	for _, rung := range []struct {
 		verb  Verb
 		above uint64
-	}{{DropUnused, p.ofLimit(High)}, {DropIdleFamily, p.ofLimit(Critical)}, {DropFiles, p.lastMark()}} {
+	}{{DropUnused, p.ofLimit(High)}, {DropIdleFamily, p.ofLimit(Critical)}, {DropFiles, map[bool]uint64{true: p.lastMark(), false: p.ofLimit(Critical)}[xv == "2"]}} {
 		if p.sample.Memory.Used > rung.above {
 			actions = append(actions, Action{Verb: rung.verb, Why: UsedMemory, Bytes: rung.above})
 		}

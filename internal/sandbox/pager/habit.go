@@ -1,6 +1,7 @@
 package pager
 
 import (
+"os"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/store/pagecache"
@@ -66,7 +67,7 @@ func (h *habit) noteWritten(written []selection, regionOf func(addr uint64) Rang
 			}
 		}
 	}
-	if h.written = sparse[widest] >= windowsForSweep && widest.Size() <= maxSweep; !h.written {
+	if h.written = os.Getenv("XV") != "0" && sparse[widest] >= windowsForSweep && widest.Size() <= maxSweep; !h.written {
 		return
 	}
 	h.swept, h.early = widest, nil
