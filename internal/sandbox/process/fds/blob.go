@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -11,6 +12,8 @@ import (
 )
 
 const copyBuffer = 1 << 20
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBuffer]byte) }}
 
 // saveBlob stores what fill writes, and returns the number by which the State refers to it.
 func (c *Capture) saveBlob(size int64, fill func(*snapshot.BlobEditor) error) (uint32, error) {
@@ -81,11 +84,9 @@ func (r *Restorer) extents(n uint32) []snapshot.Range {
 
 // copyBlob passes the extents of a blob to write, a piece at a time.
 func (r *Restorer) copyBlob(n uint32, extents []snapshot.Range, write func(p []byte, offset int64) error) error {
-	var buf []byte
+	buf := copyBuffers.Get().(*[copyBuffer]byte)
+	defer copyBuffers.Put(buf)
 	for _, e := range extents {
-		if size := min(e.Length, copyBuffer); int64(len(buf)) < size {
-			buf = make([]byte, size)
-		}
 		for at, end := e.Offset, e.Offset+e.Length; at < end; at += int64(len(buf)) {
 			p := buf[:min(end-at, int64(len(buf)))]
 			if _, err := r.blobs[n-1].ReadAt(r.ctx, r.reader, p, at); err != nil {

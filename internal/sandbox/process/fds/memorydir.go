@@ -118,14 +118,22 @@ func (r *Restorer) fillMemoryDir() {
 		r.setAttributes(slot, a)
 		r.release(slot)
 	}
+	var slots []int
+	var contents []*Ghost
+	fill := func() {
+		r.fillGhosts(slots, contents)
+		r.release(slots...)
+		slots, contents = nil, nil
+	}
 	r.in(1)
 	for _, file := range r.state.MemoryFiles {
 		first := pathOf(file.Names[0])
 		switch kind := file.Contents.GetAttributes().GetMode() & unix.S_IFMT; kind {
 		case unix.S_IFREG:
 			slot := r.hold(r.call(unix.SYS_OPEN, first, unix.O_CREAT|unix.O_EXCL|unix.O_RDWR, 0o600))
-			r.fillGhost(slot, file.Contents)
-			r.release(slot)
+			if slots, contents = append(slots, slot), append(contents, file.Contents); len(slots) == filledTogether {
+				fill()
+			}
 		case unix.S_IFDIR:
 			r.call(unix.SYS_MKDIR, first, 0o700)
 		case unix.S_IFLNK:
@@ -134,6 +142,7 @@ func (r *Restorer) fillMemoryDir() {
 			r.call(unix.SYS_MKNOD, first, kind, 0)
 		}
 	}
+	fill()
 	for _, file := range r.state.MemoryFiles {
 		for _, name := range file.Names[1:] {
 			r.call(unix.SYS_LINK, pathOf(file.Names[0]), pathOf(name))

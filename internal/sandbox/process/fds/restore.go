@@ -110,7 +110,7 @@ func (r *Restorer) growTable() {
 
 // slots is about how many restore uses.
 func (s *State) slots() int {
-	n := len(s.Files) + 2*len(s.Terminals) + len(s.Ghosts) + headroom
+	n := len(s.Files) + 2*len(s.Terminals) + len(s.Ghosts) + min(len(s.MemoryFiles), filledTogether) + headroom
 	for _, file := range s.Files {
 		if u := file.GetUnix(); u != nil && (u.Peer == 0 || u.Bound) {
 			n += 2
