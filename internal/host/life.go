@@ -260,7 +260,9 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		}
 		if len(boxes) < leastSiblings {
 			// Only to have it on its way. In a batch this read would keep PrefetchWhole from the pack.
-			h.chunks.PrefetchUpTo(r.Root.Manifest)
+			if with("u") {
+				h.chunks.PrefetchUpTo(r.Root.Manifest)
+			}
 			go func() { _, _ = snapshot.OpenGuarded(ctx, h.chunks, r.Root, func() error { return errEnough }) }()
 		}
 		next := *r

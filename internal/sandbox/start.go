@@ -183,7 +183,9 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	}
 	if !s.trial {
 		d.Lower().Expect(manifest.Usual)
-		d.Lower().Rehearse(manifest.WorkingSet)
+		if with("r") {
+			d.Lower().Rehearse(manifest.WorkingSet)
+		}
 	}
 	s.mu.Lock()
 	s.Disks.main = d

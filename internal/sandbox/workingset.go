@@ -73,7 +73,7 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 		rt.fetching.Delete(key)
 		release()
 		// A host with nothing else to fetch spends a few megabytes on what the first call is less likely to want.
-		if err == nil && occasion == process.Resuming && rt.fetches.Load() == 1 {
+		if with("s") && err == nil && occasion == process.Resuming && rt.fetches.Load() == 1 {
 			rt.cfg.Files.PrefetchSiblings(m.Files, ofFiles)
 			_ = snapshot.Prefetch(ctx, rt.cfg.Chunks, m, process.Scattered(image))
 		}

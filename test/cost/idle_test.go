@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path"
 	"slices"
@@ -96,12 +97,17 @@ func (s *slowStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 type sheet struct {
 	*testing.B
 	*rig
-	store *slowStore
-	idle  float64 // cores
-	times map[string][]time.Duration
+	without string
+	round   int
+	store   *slowStore
+	idle    float64 // cores
+	times   map[string][]time.Duration
 }
 
-func (s *sheet) note(name string, took time.Duration) { s.times[name] = append(s.times[name], took) }
+func (s *sheet) note(name string, took time.Duration) {
+	name += "/" + s.without
+	s.times[name] = append(s.times[name], took)
+}
 
 func (s *sheet) time(name string, f func()) {
 	began := time.Now()
@@ -134,7 +140,7 @@ func (s *sheet) countCPU(each int) (end func()) {
 func (s *sheet) bash() {
 	const each = 20
 	var used time.Duration
-	for s.Loop() {
+	for s.next() {
 		for range each {
 			bash := exec.Command("/bin/bash", "-c", ":")
 			bash.Env = []string{}
@@ -156,7 +162,7 @@ func (s *sheet) command() {
 	const each = 10
 	box, _ := s.rollout()
 	defer s.countCPU(each)()
-	for s.Loop() {
+	for s.next() {
 		for range each {
 			s.time("answered", func() { must(s.call(box, work.Call{Script: ":"})) })
 		}
@@ -166,7 +172,7 @@ func (s *sheet) command() {
 func (s *sheet) fork(width int) {
 	state := s.task.Rollout("forks", 0)
 	defer s.countCPU(width)()
-	for s.Loop() {
+	for s.next() {
 		var boxes []*client.Sandbox
 		s.time("answered", func() { boxes = s.forkAndCall(width, state.Answer) })
 		s.time("destroy", func() { s.destroy(boxes) })
@@ -177,7 +183,7 @@ func (s *sheet) fork(width int) {
 func (s *sheet) resume(putAside func(*client.Sandbox)) {
 	box, state := s.rollout()
 	var gets int64
-	for s.Loop() {
+	for s.next() {
 		putAside(box)
 		call, before := state.Answer(), s.store.gets.Load()
 		s.answerResumed(box, call)
@@ -188,7 +194,7 @@ func (s *sheet) resume(putAside func(*client.Sandbox)) {
 
 // firstCold resumes each rollout once, as after a preemption. It has run only on a warm host, and so has learnt little of its working set.
 func (s *sheet) firstCold() {
-	for round := 0; s.Loop(); round++ {
+	for round := 0; s.next(); round++ {
 		state := s.task.Rollout(s.Name(), round)
 		s.destroy(s.forkAndCall(1, s.task.Rollout("sibling", round).Answer))
 		box := s.forkAndCall(1, state.Answer)[0]
@@ -227,7 +233,7 @@ func (s *sheet) evict(boxes ...*client.Sandbox) {
 
 func (s *sheet) snapshot() {
 	box, state := s.rollout()
-	for s.Loop() {
+	for s.next() {
 		must(s.call(box, state.Dirty(256, false)))
 		var snap *client.Snapshot
 		s.time("acknowledged", func() { snap = value(box.Snapshot(s.ctx)) })
@@ -254,7 +260,7 @@ while True: n += int(open("/in").read()); open("/out", "w").write(str(n))' &>/de
 	}
 	answer()
 	var gets int64
-	for s.Loop() {
+	for s.next() {
 		s.time("pause", func() { value(s.yard.Pause(s.ctx, all)) })
 		s.evict(all.Sandboxes...)
 		before := s.store.gets.Load()
@@ -278,7 +284,7 @@ func (s *sheet) repository() {
 	first := fork(task)
 	s.sh(first, status, "")
 	must(first.Destroy(s.ctx))
-	for s.Loop() {
+	for s.next() {
 		box := fork(task)
 		s.time("fork", func() { s.sh(box, status, "") })
 		s.sh(box, edit, "")
@@ -301,4 +307,12 @@ func (s *sheet) sh(box *client.Sandbox, script, want string) {
 func value[T any](v T, err error) T {
 	must(err)
 	return v
+}
+
+// next turns one step off for each round, in turn.
+func (s *sheet) next() bool {
+	steps := strings.Fields(os.Getenv("STEPS"))
+	s.without, s.round = steps[s.round%len(steps)], s.round+1
+	must(os.WriteFile(os.Getenv("WITHOUT"), []byte(s.without), 0o644))
+	return s.Loop()
 }

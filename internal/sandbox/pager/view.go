@@ -49,7 +49,7 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline, room int) (*View
 		return e == entryOf(resident, 0) && p.moved == 0 && filled.has(p, addr)
 	}
 	batches := selectPages(s.piecesIn([]Range{everything}), mayBeNear)
-	if all := slices.Concat(batches...); len(batches) < workers && len(all) > 4*workers { // few pages, but each takes a read
+	if all := slices.Concat(batches...); with("v") && len(batches) < workers && len(all) > 4*workers { // few pages, but each takes a read
 		batches = slices.Collect(slices.Chunk(all, len(all)/(2*workers)))
 	}
 	if err := readEach(ctx, batches, st.compareWritten); err != nil {

@@ -52,7 +52,7 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 			guesses, room = append(guesses, snapshot.Hint{Memory: int(number) - 1, Ranges: kept}), room-len(kept)
 			mu.Unlock()
 			hints := []snapshot.Hint{{Ranges: guessed}, {Ranges: known.ranges()}}
-			if occasion == Resuming {
+			if occasion == Resuming && with("f") {
 				hints = append(hints, snapshot.Hint{Ranges: fringes(guessed).intersect(mapped).ranges()})
 			}
 			return snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: []snapshot.Blob{blob}}, hints)
@@ -155,6 +155,13 @@ func (r *restorer) warm(guesses []snapshot.Hint) {
 	for _, p := range r.state.Processes {
 		l, base, own := r.plan.layouts[p.Pid], p.GetMemory().GetBase(), p.GetMemory().GetOwn()
 		ofBase, ofOwn := hotPages(hints, base, l.base), hotPages(hints, own, l.own)
+		if !with("g") && r.options.Occasion == Resuming {
+			var near pages
+			for _, run := range l.early {
+				near = append(near, span{Start: run.Start &^ 0xffff, End: (run.End + 0xffff) &^ 0xffff})
+			}
+			ofBase = hotPages(r.options.WorkingSet, base, l.base).union(near.union(nil).intersect(ofBase))
+		}
 		hot[base] = hot[base].union(ofBase)
 		hot[own] = hot[own].union(ofOwn)
 		r.hot[p.Pid] = ofBase.union(ofOwn)

@@ -20,7 +20,9 @@ func (r *restorer) prime() (wait func() error) {
 			for pid, space := range r.spaces {
 				l := r.layouts[pid]
 				if space.LoadOwn(ctx, l.early.intersect(l.patched)) == nil && ctx.Err() == nil { // or else a fault reports it
-					space.MapFilled(r.likelyPages(pid))
+					if with("p") {
+						space.MapFilled(r.likelyPages(pid))
+					}
 				}
 			}
 			return nil

@@ -142,7 +142,7 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 // readScattered shares out many runs, as each takes a call and the sandbox is stopped.
 func readScattered(ctx context.Context, pid int, where pages, data []byte) error {
 	const runsEach = 64
-	if !tracee.AnybodyOverrides() { // some may be PROT_NONE
+	if !with("v") || !tracee.AnybodyOverrides() { // some may be PROT_NONE
 		return tracee.ReadRanges(pid, where, data)
 	}
 	var chores []chore

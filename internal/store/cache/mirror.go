@@ -124,7 +124,7 @@ func (m *mirror) touch(id pack.ID) {
 
 // prepare makes a pack's file while its bytes are on their way, as that can take as long as they do. done waits for it.
 func (m *mirror) prepare(id pack.ID) (done func(arrived bool)) {
-	if m.dir == "" || unix.Access(m.path(id), unix.F_OK) == nil {
+	if !with("m") || m.dir == "" || unix.Access(m.path(id), unix.F_OK) == nil {
 		return func(bool) {}
 	}
 	made := make(chan bool, 1)
