@@ -123,3 +123,21 @@ The first fixes, up to c901497, were measured with all 47 tasks, and otherwise i
 | Resume all, s | 11.8 | 11.3 | 12.6 | 13.8 | 12.9 |
 | Correct rollouts per core-hour | 1,171 | 1,129 | 968 | 963 | 1,063 |
 | The VM's wait for its host's CPUs, s | 17 | 31 | 99 | 147 | 28 |
+
+## 7cb4d36f in turn with 4cffd5c6
+`scripts/performance.sh run NAME ceph-in-ram weight 47 SEED` on 32 idle cores, alternately, each commit with its own driver and without `--hurry`. No run had a failed, wrong or interrupted rollout.
+The seeds are 3132667432, 2866798921 and 1509038748. Their floors (3.69, 3.42 and 4.15 s) were not measured again.
+
+| | 4cffd5c6 | 7cb4d36f |
+|---|---|---|
+| Group wait p50, s | 13.8, 16.3, 9.0 | 9.0, 18.1, 18.7 |
+| Group wait p99, s | 25.0, 29.8, 16.8 | 13.6, 27.6, 27.0 |
+| That over the floor | 6.8, 8.7, 4.0 | 3.7, 8.1, 6.5 |
+| Pause all, s | 23.7, 27.2, 25.0 | 16.8, 18.1, 17.0 |
+| Resume all, s | 10.8, 12.3, 11.0 | 8.6, 11.5, 12.0 |
+| Rollouts a core-hour | 978, 921, 994 | 987, 941, 898 |
+| Resident resume p99, ms | 260, 975, 263 | 520, 1,277, 1,173 |
+| Cold resume p50, ms | 115, 140, 115 | 108, 107, 111 |
+| Stolen CPU, s | 247, 60, 6 | 15, 23, 70 |
+
+The pause is a third shorter. The group wait is no better, and **a resident resume's p99 is worse on every seed.** We do not know why.
