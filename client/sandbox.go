@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -121,10 +120,9 @@ func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
 // Snapshot saves the sandbox, which runs on, and returns once storage has acknowledged it.
 // Info.Untried is set in the rare case that it was not restored on trial first.
 func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, error) {
-	o, target := only(options), s.Target()
-	target.Key = cmp.Or(o.Key, target.Key)
+	o := only(options)
 	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
-		&api.TakeSnapshotRequest{Target: target, Labels: o.Labels, Ttl: duration(o.TTL)})
+		&api.TakeSnapshotRequest{Target: s.Target(), Labels: o.Labels, Ttl: duration(o.TTL)})
 	if s.noteLoss(err); err != nil {
 		return nil, err
 	}

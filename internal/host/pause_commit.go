@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -88,12 +87,4 @@ func (h *Host) finishPauseLocked(s *stopped) {
 		h.endLocked(s.box)
 		h.governor.Paused()
 	}
-}
-
-// endWave does once for a call what each of its groups would otherwise do.
-func (h *Host) endWave(ctx context.Context) {
-	if len(h.pausing) <= 1 {
-		go func() { _ = h.ledger.CloseLeftUploads(h.life, h.self) }() // or else a renewal does
-	}
-	h.witnessSoon(ctx, h.witnesses.saved.Load())
 }

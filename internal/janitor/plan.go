@@ -30,7 +30,6 @@ type window struct {
 	sizes listing
 	// movable packs may be rewritten. Doing so frees those that are not pinned.
 	movable, pinned map[pack.ID]bool
-	wasteOnly       bool
 }
 
 // promising reports whether a survey, which reads every node, could find work.
@@ -46,10 +45,10 @@ func (w window) promising(records []ledger.Record) bool {
 		slices.ContainsFunc(records, func(r ledger.Record) bool { return len(w.small(r)) >= scatteredPacks })
 }
 
-// small returns the small packs of r that may be gathered.
+// small returns the small packs of r that may be moved.
 func (w window) small(r ledger.Record) []pack.ID {
 	return slices.DeleteFunc(slices.Clone(ledger.RootOf(r).Packs), func(id pack.ID) bool {
-		return w.wasteOnly || !w.movable[id] || w.sizes[id].Size >= smallPack
+		return !w.movable[id] || w.sizes[id].Size >= smallPack
 	})
 }
 

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"log/slog"
 	"slices"
-	"sync/atomic"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -15,72 +14,62 @@ import (
 // See journal/scratch-compaction.md.
 const scratchAllowance = 8 << 20
 
-// Scratch is the scratch packs that one sandbox holds.
-type Scratch struct {
-	sandbox *Sandbox
-	origin  []pack.ID     // the packs that it started from
-	held    atomic.Uint64 // for Bytes
-}
-
 func tooSparse(held, live uint64) bool { return held > 2*live+scratchAllowance }
 
 // wrote reports whether a pack is scratch from one of this sandbox's own captures.
-func (sc *Scratch) wrote(id pack.ID) bool { return id.IsScratch() && !slices.Contains(sc.origin, id) }
+func (s *Sandbox) wrote(id pack.ID) bool { return id.IsScratch() && !slices.Contains(s.origin, id) }
 
-// size is the size of those packs that the sandbox wrote.
-func (sc *Scratch) size(packs []pack.ID) uint64 {
-	return sc.sandbox.rt.cfg.Scratch.Size(slices.DeleteFunc(slices.Clone(packs), func(id pack.ID) bool { return !sc.wrote(id) }))
+// scratchBytes is the size of those packs that the sandbox wrote.
+func (s *Sandbox) scratchBytes(packs []pack.ID) uint64 {
+	return s.rt.cfg.Scratch.Size(slices.DeleteFunc(slices.Clone(packs), func(id pack.ID) bool { return !s.wrote(id) }))
 }
 
 // WantsCompaction reports whether parking would bring the sandbox's scratch back within its bound.
-func (sc *Scratch) WantsCompaction() bool {
-	r := sc.sandbox.current()
+func (s *Sandbox) WantsCompaction() bool {
+	r := s.current()
 	return r != nil && r.sparse.Load()
 }
 
-// compact follows each capture. A failure costs only room. The caller holds the whole gate.
-func (sc *Scratch) compact() {
-	s := sc.sandbox
-	defer sc.count()
-	if tooSparse(sc.size(s.Disks.main.Retained()), s.DiskBytes()) {
-		s.Disks.main.Retain(func(int64) bool { return false })
-		s.rt.budget.Keep(&s.captures.keptFiles, 0)
+// compactScratch follows each capture. A failure costs only room. The caller holds the whole gate.
+func (s *Sandbox) compactScratch() {
+	defer s.countScratch()
+	if tooSparse(s.scratchBytes(s.disk.Retained()), s.DiskBytes()) {
+		s.disk.Retain(func(int64) bool { return false })
+		s.rt.budget.Keep(&s.keptFiles, 0)
 	}
 	if r := s.current(); r != nil {
-		r.sparse.Store(tooSparse(sc.size(slices.Concat(r.mapped, r.captured)), r.capturedBytes+s.DiskBytes()))
-	} else if err := sc.compactImage(); err != nil && s.life.Err() == nil {
+		r.sparse.Store(tooSparse(s.scratchBytes(slices.Concat(r.mapped, r.captured)), r.capturedBytes+s.DiskBytes()))
+	} else if err := s.compactImage(); err != nil && s.life.Err() == nil {
 		slog.Warn("cannot compact a parked sandbox's memory", "sandbox", s.id, "err", err)
 	}
 }
 
-// Bytes is how much scratch the sandbox held after its last capture, with the disk that its offloaded memory takes.
-func (sc *Scratch) Bytes() uint64 {
-	bytes := sc.held.Load()
-	if r := sc.sandbox.current(); r != nil {
+// ScratchBytes is how much scratch the sandbox held after its last capture, with the disk that its offloaded memory takes.
+func (s *Sandbox) ScratchBytes() uint64 {
+	bytes := s.scratchHeld.Load()
+	if r := s.current(); r != nil {
 		bytes += r.memory.DiskBytes()
 	}
 	return bytes
 }
 
-func (sc *Scratch) count() {
-	s := sc.sandbox
-	packs := slices.Concat(s.Disks.main.Retained(), imagePacks(s.parking.image))
+func (s *Sandbox) countScratch() {
+	packs := slices.Concat(s.disk.Retained(), imagePacks(s.image))
 	if r := s.current(); r != nil {
 		packs = slices.Concat(packs, r.mapped, r.captured)
 	}
-	sc.held.Store(sc.size(packs))
+	s.scratchHeld.Store(s.scratchBytes(packs))
 }
 
-func (sc *Scratch) compactImage() error {
-	s := sc.sandbox
+func (s *Sandbox) compactImage() error {
 	scratch := s.rt.cfg.Scratch
-	held := sc.size(imagePacks(s.parking.image))
+	held := s.scratchBytes(imagePacks(s.image))
 	if !tooSparse(held, 0) {
 		return nil
 	}
 	// Not a caller's context: a sandbox that is called all the time must be compacted too.
-	ctx := snapshot.WithProgress(s.life, s.watchdog.noteProgress)
-	live, err := snapshot.FindLive(ctx, s.rt.cfg.Chunks, s.parking.image.Memory, sc.wrote)
+	ctx := snapshot.WithProgress(s.life, s.noteProgress)
+	live, err := snapshot.FindLive(ctx, s.rt.cfg.Chunks, s.image.Memory, s.wrote)
 	if err != nil {
 		return err
 	}
@@ -88,7 +77,7 @@ func (sc *Scratch) compactImage() error {
 	sparse := map[pack.ID]bool{}
 	var liveBytes uint64
 	for id, bytes := range live.Bytes() {
-		if sc.wrote(id) {
+		if s.wrote(id) {
 			liveBytes += bytes
 			sparse[id] = 3*bytes < 2*scratch.Size([]pack.ID{id})
 		}
@@ -100,9 +89,9 @@ func (sc *Scratch) compactImage() error {
 	defer sink.Close() // Flush reports its failures
 	sink.Compress()
 	sink.KeepPace()
-	s.watchdog.sink.Store(sink)
-	defer s.watchdog.sink.Store(nil)
-	compacted := *s.parking.image
+	s.sink.Store(sink)
+	defer s.sink.Store(nil)
+	compacted := *s.image
 	compacted.Memory, err = live.Compact(ctx, s.rt.cfg.Chunks, sink, func(id pack.ID) bool { return sparse[id] })
 	if err != nil {
 		return err
@@ -110,14 +99,6 @@ func (sc *Scratch) compactImage() error {
 	if err := sink.Flush(); err != nil {
 		return err
 	}
-	s.parking.setImage(&compacted, s.WakeBytes())
+	s.setImage(&compacted, s.WakeBytes())
 	return nil
-}
-
-// replaceHeld holds packs in place of those in *held.
-func (sc *Scratch) replaceHeld(held *[]pack.ID, packs []pack.ID) {
-	s := sc.sandbox
-	s.rt.cfg.Scratch.Retain(packs)
-	s.rt.cfg.Scratch.Release(*held)
-	*held = packs
 }

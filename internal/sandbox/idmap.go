@@ -41,15 +41,14 @@ func (rt *Runtime) mustMapLayers(ctx context.Context) (bool, error) {
 }
 
 // attach makes the sandbox's disk. The caller holds the whole gate.
-func (ds *Disks) attach(ctx context.Context, tree snapshot.Tree, size int64) (_ *disk.Disk, err error) {
-	s := ds.sandbox
+func (s *Sandbox) attach(ctx context.Context, tree snapshot.Tree, size int64) (_ *disk.Disk, err error) {
 	if s.rt.mapsLayers {
-		if ds.owner, ds.users, err = s.rt.jails.NewOwner(ctx); err != nil {
+		if s.owner, s.users, err = s.rt.jails.NewOwner(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if ds.topBitInodes {
-		return s.rt.disks.AttachWithTopBit(ctx, tree, size, ds.users)
+	if s.topBitInodes {
+		return s.rt.disks.AttachWithTopBit(ctx, tree, size, s.users)
 	}
-	return s.rt.disks.AttachMapped(ctx, tree, size, ds.users)
+	return s.rt.disks.AttachMapped(ctx, tree, size, s.users)
 }

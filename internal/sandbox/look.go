@@ -136,9 +136,8 @@ func (w *threadWatch) waiters(r *run) (threads []command.Thread) {
 }
 
 // awaitsHost reports whether the sandbox is being restored, or has a thread that may be waiting for its host.
-func (j *jobs) awaitsHost() bool {
-	s := j.sandbox
-	if s.launcher.restoring() {
+func (s *Sandbox) awaitsHost() bool {
+	if s.restoring() {
 		return true
 	}
 	r := s.current()
@@ -148,7 +147,4 @@ func (j *jobs) awaitsHost() bool {
 	})
 }
 
-func (l *launcher) restoring() bool {
-	s := l.sandbox
-	return s.is(starting) || s.Activity().Waking
-}
+func (s *Sandbox) restoring() bool { return s.is(starting) || s.Activity().Waking }

@@ -38,25 +38,18 @@ func (t Trial) Untried() string {
 	return map[Trial]string{NoRoom: "its host had no room for that", HostFault: "a fault of its host spoilt the trial"}[t]
 }
 
-// A trialKind says what will become of the capture: children, a wake, a resume, or a rollback.
+// A trialKind says what will become of the capture: children, a wake, or a resume.
 type trialKind int
 
 const (
 	forSnapshot trialKind = iota
 	forPark
 	forPause
-	forRollback
 )
-
-// trials tries one sandbox's captures.
-type trials struct {
-	sandbox  *Sandbox
-	lastPark atomic.Value // for ParkTrial
-}
 
 // ParkTrial is how the trial of its last park has ended.
 func (s *Sandbox) ParkTrial() Trial {
-	trial, _ := s.trials.lastPark.Load().(Trial)
+	trial, _ := s.parkTrial.Load().(Trial)
 	return trial
 }
 
@@ -69,14 +62,14 @@ const (
 var (
 	errRebuilt = api.Errorf(api.Unavailable, "it was restored only on trial")
 
-	trialCounts = promauto.NewCounterVec(prometheus.CounterOpts{
+	trials = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "forkyard_trial_restores_total", Help: "Captures that were restored on trial, were refused for failing that, or went untried, and why.",
 	}, []string{"outcome"})
 )
 
 // try restores c on trial, unless that has been done. After an error c has been released.
-func (t *trials) try(ctx context.Context, c *Capture, kind trialKind) error {
-	err := t.judge(ctx, c, kind)
+func (s *Sandbox) try(ctx context.Context, c *Capture, kind trialKind) error {
+	err := s.judge(ctx, c, kind)
 	if err != nil {
 		c.Release()
 	}
@@ -84,37 +77,36 @@ func (t *trials) try(ctx context.Context, c *Capture, kind trialKind) error {
 }
 
 // judge is try, but leaves c to the caller.
-func (t *trials) judge(ctx context.Context, c *Capture, kind trialKind) (err error) {
+func (s *Sandbox) judge(ctx context.Context, c *Capture, kind trialKind) (err error) {
 	if c.Trial != "" {
 		return nil
 	}
-	if err = t.restore(ctx, c, kind); errors.Is(err, errNoRoom) {
-		if later := t.deferForRoom(ctx, c.trialRoom, kind, err); later != nil {
+	if err = s.restoreOnTrial(ctx, c, kind); errors.Is(err, errNoRoom) {
+		if later := s.deferForRoom(ctx, c.trialRoom, kind, err); later != nil {
 			return later
 		}
 	}
-	c.Trial, err = t.verdict(ctx, err)
+	c.Trial, err = s.verdict(ctx, err)
 	// What is known not to wake must not replace a save that may be good.
-	if denied := t.sandbox.commands.WhyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
+	if denied := s.commands.WhyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
 		err = api.Errorf(api.Uncapturable, "it does not wake: %s", api.FailureOf(denied).Message)
 	}
 	return err
 }
 
 // tryPark is try for a frozen sandbox whose files have not been captured. An outline of them stands in.
-func (t *trials) tryPark(ctx context.Context, at *instant) error {
-	c, err := t.outline(ctx, instant{clocks: at.clocks, image: at.image, outline: true})
+func (s *Sandbox) tryPark(ctx context.Context, at *instant) error {
+	c, err := s.outline(ctx, instant{clocks: at.clocks, image: at.image, outline: true})
 	if err == nil {
 		defer c.Release()
-		err = t.restore(ctx, c, forPark)
+		err = s.restoreOnTrial(ctx, c, forPark)
 	}
-	trial, err := t.verdict(ctx, err)
-	t.lastPark.Store(trial)
+	trial, err := s.verdict(ctx, err)
+	s.parkTrial.Store(trial)
 	return err
 }
 
-func (t *trials) outline(ctx context.Context, at instant) (_ *Capture, err error) {
-	s := t.sandbox
+func (s *Sandbox) outline(ctx context.Context, at instant) (_ *Capture, err error) {
 	// Parks relieve a host that is short of memory, so they are never put off for room, and must not wait for its store.
 	done, _, err := s.rt.admitTrial(ctx, trialRoomFor(at.image), forPark)
 	if err != nil {
@@ -129,15 +121,14 @@ func (t *trials) outline(ctx context.Context, at instant) (_ *Capture, err error
 	defer func() { _ = account.Close() }() // its failure is also that of the spender
 	sink := s.rt.cfg.Scratch.NewWriter()
 	defer sink.Close()
-	if at.tree, err = s.Disks.main.Outline(ctx, sink); err != nil {
+	if at.tree, err = s.disk.Outline(ctx, sink); err != nil {
 		return nil, err
 	}
-	return s.captures.write(ctx, sink, &at)
+	return s.write(ctx, sink, &at)
 }
 
 // verdict counts a trial that has ended with err, and returns an error if its capture must fail.
-func (t *trials) verdict(ctx context.Context, err error) (outcome Trial, refusal error) {
-	s := t.sandbox
+func (s *Sandbox) verdict(ctx context.Context, err error) (outcome Trial, refusal error) {
 	switch kind := api.KindOf(err); {
 	case errors.Is(err, errRebuilt):
 		outcome = Restored
@@ -152,14 +143,13 @@ func (t *trials) verdict(ctx context.Context, err error) (outcome Trial, refusal
 		outcome = HostFault
 		slog.Warn("a capture goes untried", "sandbox", s.id, "error", err)
 	}
-	trialCounts.WithLabelValues(string(outcome)).Inc()
+	trials.WithLabelValues(string(outcome)).Inc()
 	return outcome, refusal
 }
 
-// restore returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
+// restoreOnTrial returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
 // waits for the store outlives its killing.
-func (t *trials) restore(outer context.Context, c *Capture, kind trialKind) error {
-	s := t.sandbox
+func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, kind trialKind) error {
 	rt := s.rt
 	done, reserved, err := rt.admitTrial(outer, c.trialRoom, kind)
 	if err != nil {
@@ -174,12 +164,12 @@ func (t *trials) restore(outer context.Context, c *Capture, kind trialKind) erro
 		snapshot.NoteProgress(outer)
 	}))
 	defer callOff()
-	s.watchdog.noteProgress()
-	defer s.watchdog.noteProgress()
+	s.noteProgress()
+	defer s.noteProgress()
 	ended := make(chan error, 1)
-	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot || kind == forRollback, trial: true}
+	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot, trial: true}
 	opts.BeforeRunning = func() error { return errRebuilt }
-	rt.cfg.Scratch.Retain(root.Packs)
+	rt.cfg.Scratch.Hold(root.Packs)
 	go func() {
 		err := panics.Catch(func() error {
 			_, err := rt.Start(ctx, root, opts)

@@ -3,6 +3,7 @@ package command
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // profilePaths are what /etc/profile puts in place of PATH: Debian's and Alpine's for root, and Debian's for others.
@@ -13,7 +14,7 @@ func keepingPath(argv []string, wanted string) []string {
 	if len(argv) != 4 || !slices.Equal(argv[:3], []string{"/bin/bash", "-l", "-c"}) || wanted == defaultPath {
 		return argv
 	}
-	quoted := quote(wanted)
+	quoted := "'" + strings.ReplaceAll(wanted, "'", `'\''`) + "'"
 	prefix := fmt.Sprintf("case $PATH in *%s*) ;; ", quoted)
 	for _, usual := range profilePaths {
 		prefix += fmt.Sprintf("*%[1]s*) PATH=${PATH%%%%%[1]s*}%[2]s${PATH#*%[1]s};; ", usual, quoted)

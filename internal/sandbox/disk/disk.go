@@ -52,8 +52,7 @@ type Disk struct {
 	reading    atomic.Bool // see Capturing
 	failed     atomic.Bool // see TakeFailure
 	everFailed atomic.Bool
-	last       *layer       // as of the last Capture
-	capturedAt atomic.Int64 // last.began
+	last       *layer // as of the last Capture
 
 	mu       sync.RWMutex // write-locked only to close
 	upper    *upper       // nil once closed

@@ -137,18 +137,13 @@ func (g *gate) noteCaughtAll(caught bool) {
 	g.changed.Broadcast()
 }
 
-// letGo calls resume, which lets the stopped threads go.
-func (g *gate) letGo(resume func()) {
+// leave calls resume, which lets the stopped threads go, and gives up the gate.
+func (g *gate) leave(resume func()) {
 	g.mu.Lock()
 	clear(g.interrupted)
 	g.caughtAll = false
 	g.mu.Unlock()
 	resume()
-}
-
-// leave is letGo, and gives up the gate.
-func (g *gate) leave(resume func()) {
-	g.letGo(resume)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.held = false

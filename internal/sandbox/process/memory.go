@@ -248,15 +248,7 @@ func (r *restorer) loadMemory(c crew) error {
 	if err := c.flush(); err != nil {
 		return err
 	}
-	if tracee.AnybodyOverrides() {
-		return doChores(r.ctx, pins)
-	}
-	for _, pin := range pins { // a list of locks may lead through memory that is PROT_NONE for now
-		if err := pin(r.ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return doChores(r.ctx, pins)
 }
 
 // fillAreas hands a process's paged areas to the pager, if it has made a userfaultfd, and returns the copying that is left.
@@ -274,9 +266,8 @@ func (r *restorer) fillAreas(m member, userfault *tracee.Call) ([]chore, error) 
 	if err != nil {
 		return nil, err
 	}
-	r.spaces[m.Pid] = space
-	if early := l.early.minus(l.patched); early != nil { // prime gives it the others
-		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, early)) })
+	if l.early != nil {
+		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, l.early)) })
 	}
 	return chores, r.startPaging(m.Process, space, deltas)
 }

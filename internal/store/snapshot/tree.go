@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"bytes"
-	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -30,8 +29,6 @@ type Tree struct {
 	root link
 	summary
 	self string // an encoded Entry, or empty
-	// shift is added to the inode numbers in its nodes (graft.go). The summary has it already.
-	shift uint64
 }
 
 // summary tells of all entries below a directory, so that a disk can be set up without reading any.
@@ -59,7 +56,7 @@ func (s summary) HasLinks() bool { return s.hasLinks }
 
 func (e *encoder) tree(t Tree) {
 	if e.optionalLink(t.root); !t.IsEmpty() {
-		e.uint(t.maxIno, uint64(t.maxFileSize), bit(t.hasXattrs), t.shift<<1|bit(t.hasLinks))
+		e.uint(t.maxIno, uint64(t.maxFileSize), bit(t.hasXattrs), bit(t.hasLinks))
 	}
 	e.string(t.self)
 }
@@ -67,9 +64,7 @@ func (e *encoder) tree(t Tree) {
 func (d *decoder) tree() Tree {
 	t := Tree{root: d.optionalLink()}
 	if !t.IsEmpty() {
-		t.summary = summary{d.uint(math.MaxUint64), int64(d.uint(MaxBlobSize)), d.uint(1) == 1, false}
-		shiftAndLinks := d.uint(math.MaxUint32)
-		t.shift, t.hasLinks = shiftAndLinks>>1, shiftAndLinks&1 == 1
+		t.summary = summary{d.uint(math.MaxUint64), int64(d.uint(MaxBlobSize)), d.uint(1) == 1, d.uint(1) == 1}
 	}
 	if t.self = d.string(); t.self != "" {
 		self := &decoder{rest: []byte(t.self)}
@@ -98,17 +93,8 @@ func (t Tree) Self() Entry {
 	return e
 }
 
-// Ref is where the directory is stored. It is zero if that is empty.
+// Ref identifies the directory's entries together with where they are stored. It is zero if there are none.
 func (t Tree) Ref() pack.Ref { return t.root.Ref }
-
-// A TreeKey identifies a directory's entries together with where they are stored.
-type TreeKey struct {
-	ref   pack.Ref
-	shift uint64
-}
-
-// Key is zero if there are none.
-func (t Tree) Key() TreeKey { return TreeKey{t.root.Ref, t.shift} }
 
 // Entry is one name in a directory. Hard links are entries with the same Ino.
 type Entry struct {
@@ -129,14 +115,10 @@ type Entry struct {
 
 // Hash identifies the tree wherever it is stored.
 func (t Tree) Hash() chunk.Hash {
-	hash := t.root.Hash
-	if t.shift != 0 {
-		hash = chunk.Sum(append(binary.AppendUvarint(nil, t.shift), hash[:]...))
-	}
 	if t.self == "" {
-		return hash
+		return t.root.Hash
 	}
-	return chunk.Sum(append(hash[:], t.self...))
+	return chunk.Sum(append(t.root.Hash[:], t.self...))
 }
 
 // IsEmpty reports whether the directory has no entries.

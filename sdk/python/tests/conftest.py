@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shlex
+import socket
 import subprocess
 import tempfile
 import time
@@ -11,7 +12,6 @@ from pathlib import Path
 
 import pytest
 from known_bugs import pytest_runtest_makereport  # noqa: F401
-from ports import reserve_address
 
 from forkyard import AsyncClient, Client
 
@@ -78,7 +78,8 @@ def gateway_flags():
 def second_gateway(cluster, gateway_flags):
     """Yields its URL."""
     pid = (cluster / "gateway.pid").read_text().strip()
-    address = reserve_address()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
     argv = [word for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] if "--e2b-allow" not in word]
     with subprocess.Popen([*argv, "--listen", address, *gateway_flags]) as gateway:
         try:

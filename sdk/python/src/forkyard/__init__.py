@@ -21,11 +21,8 @@ from .errors import (
 )
 from .ports import AsyncForward
 from .prefetch import AsyncPrefetch
-from .run import AsyncRun
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot
-from .services import Service
-from .shell import AsyncShell
-from .sync import Client, Command, Forward, Group, Prefetch, Run, Sandbox, Shell, Snapshot
+from .sync import Client, Command, Forward, Group, Prefetch, Sandbox, Snapshot
 from .types import (
     Change,
     Collected,
@@ -57,9 +54,7 @@ __all__ = [
     "AsyncForward",
     "AsyncGroup",
     "AsyncPrefetch",
-    "AsyncRun",
     "AsyncSandbox",
-    "AsyncShell",
     "AsyncSnapshot",
     "Change",
     "Client",
@@ -90,13 +85,10 @@ __all__ = [
     "Prefetch",
     "Refused",
     "Result",
-    "Run",
     "Sandbox",
     "SandboxInfo",
     "SandboxLost",
     "Saved",
-    "Service",
-    "Shell",
     "Snapshot",
     "SnapshotInfo",
     "Spec",
