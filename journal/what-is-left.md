@@ -1,5 +1,17 @@
 # What is left to try, as of 267fad7f
 
+## Later work that has not passed CI
+bd471bb5 is in the history, and 6eb34dc8 takes the tree back from it. To go on, revert the commit that added this section, and then 6eb34dc8. This page then lists what is left there.
+It has the stream, the Docker API, the SDK for trainers, services, `save_every`, the chart and the renames. It also has two fixes that this tree lacks:
+
+- **STK-1,** which has now been seen on Debian's 7.3 kernel.
+- **Large calls on their way are not bounded** (5217d98b). `test_writes_that_wait_do_not_fill_the_daemon` failed once on this tree, at 523 MiB for its 500, and can again.
+
+Two faults were found there, and are not fixed. This tree probably has both, but neither was tried on it.
+
+- **OF-1.** On an overfull host that is also short of cores, a call can wait five minutes. `TestAnOverfullHostMakesProgress` failed for that in two runs of CI in three, which is why the tree went back. In the last of them an emulated guest also missed a deadline.
+- **SLOW-1.** On 40 hosts, one slow disk in Ceph made a pause take 141 s, and all but stopped the resume.
+
 ## Built, but not in the tree
 These commits are in the history through a merge that changed no file. So cherry-pick them: a merge would bring nothing.
 
