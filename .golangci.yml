@@ -123,7 +123,7 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/image
         leaves:
-          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,sockopt,spool,tracee}/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/sandbox/{budget,cgroup,devices,egress,hostend,sockopt,spool,tracee}/**", "!$test", "!**/*test/*.go"]
           list-mode: lax
           deny: *upwards
           allow:
@@ -207,6 +207,16 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/jail
             - github.com/forkyard/forkyard/internal/sandbox/pager
             - github.com/forkyard/forkyard/internal/sandbox/process
+        service:
+          files: ["**/internal/sandbox/service/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/panics
+            - github.com/forkyard/forkyard/internal/sandbox/budget
+            - github.com/forkyard/forkyard/internal/sandbox/hostend
+            - github.com/forkyard/forkyard/internal/sandbox/spool
         command:
           files: ["**/internal/sandbox/command/**", "!$test"]
           list-mode: lax
@@ -217,7 +227,9 @@ linters:
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/cgroup
+            - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/sandbox/files
+            - github.com/forkyard/forkyard/internal/sandbox/hostend
             - github.com/forkyard/forkyard/internal/sandbox/jail
             - github.com/forkyard/forkyard/internal/sandbox/memlimit
             - github.com/forkyard/forkyard/internal/sandbox/process

@@ -8,6 +8,7 @@ SHELL := bash
 TOOLS := $(CURDIR)/.cache/bin
 VENV := $(CURDIR)/.cache/venv
 HARBOR_VENV := $(CURDIR)/.cache/frameworks/pinned-harbor
+VERIFIERS_VENV := $(CURDIR)/.cache/frameworks/pinned-verifiers
 E2B_JS := sdk/python/tests/e2b_js
 export PATH := $(TOOLS):$(PATH)
 
@@ -17,13 +18,14 @@ GENERATORS := github.com/bufbuild/buf/cmd/buf@v1.75.0 google.golang.org/protobuf
 
 RUN_PACKAGES := mmdebstrap debian-archive-keyring e2fsprogs
 TEST_PACKAGES := $(RUN_PACKAGES) chromium gcc libc6-dev git python3 python3-venv postgresql redis-tools tmux vim make nodejs default-jdk-headless
-TEST_PACKAGES += docker-registry fakeroot iproute2 lsof maven nftables openssh-client psmisc python3-pip runc unzip
+TEST_PACKAGES += ca-certificates docker-registry fakeroot iproute2 lsof maven nftables openssh-client psmisc python3-pip runc unzip
 TEST_PACKAGES += gdb time valgrind musl-tools python3-psutil python3-pytest python3-ipykernel python3-numpy $(if $(shell command -v npm),,npm)
+TEST_PACKAGES += $(if $(shell command -v docker),,docker.io)
 TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-notebook libsurefire-java screen strace
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm model lint lint-providers generate clean linter minio venv npm run-deps test-deps
+.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm soak model lint lint-providers generate clean linter minio venv npm run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -89,9 +91,20 @@ upgrade: build
 	$(MAKE) -C .cache/older build
 	go test -count=1 -v ./test/e2e -run EveryKeyIsRotated -upgrade-from $(CURDIR)/.cache/older/bin/forkyard
 
-release:
-	@scripts/install.sh debian python3 python3-venv
+release: helm
+	@scripts/install.sh debian ca-certificates e2fsprogs python3 python3-venv
 	scripts/release.sh dist all
+
+# The released image and chart on a real API server, kubelet and containerd, in namespaces and cgroups of their own.
+.PHONY: kubernetes helm
+kubernetes: release minio
+	@scripts/install.sh debian $(RUN_PACKAGES) containerd containernetworking-plugins docker-registry gcc iproute2 libc6-dev nftables openssl runc skopeo
+	@scripts/install.sh conda $(CURDIR)/.cache/kubernetes kubelet kubernetes=1.34
+	deploy/etcd.sh build
+	PATH=$(CURDIR)/.cache/kubernetes/bin:$(CURDIR)/.cache/helm/bin:$(CURDIR)/.cache/minio/bin:$$PATH test/kubernetes/run.sh dist
+
+helm:
+	@scripts/install.sh conda $(CURDIR)/.cache/helm helm kubernetes-helm
 
 # The random tests of memory, of files, and of descriptors and process trees, on fresh seeds. `make test` has a short form of each.
 RANDOM_FOR ?= 20m
@@ -114,6 +127,10 @@ zdtm: test-deps build
 	-$(MAKE) -k -C '$(CRIU)/test/zdtm/static'
 	go test -tags slow -count=1 -v -timeout 60m ./test/zdtm -static '$(abspath $(CRIU))/test/zdtm/static'
 
+# A small main job for two hours, in which etcd, the store and every role must level off.
+soak: run-deps build
+	go test -tags slow -count=1 -v -timeout 3h -run LevelsOff ./test/soak -soak 2h
+
 # The control plane under 300,000 sandboxes on paper hosts. `go run ./test/scale -help` lists what SCALE can hold.
 .PHONY: scale
 scale: build
@@ -132,6 +149,7 @@ lint: linter venv
 lint-providers:
 	scripts/test-frameworks.sh pinned install
 	cd sdk/python && $(HARBOR_VENV)/bin/mypy --cache-dir $(HARBOR_VENV)/mypy src/forkyard/{harbor,inspect}.py
+	cd sdk/python && $(VERIFIERS_VENV)/bin/mypy --cache-dir $(VERIFIERS_VENV)/mypy src/forkyard/verifiers.py
 
 generate:
 	@scripts/install.sh go $(TOOLS) $(GENERATORS)
@@ -146,7 +164,7 @@ linter:
 minio:
 	@scripts/install.sh conda $(CURDIR)/.cache/minio minio minio-server
 
-venv: $(VENV)/ready
+venv: $(VENV)/ready $(VENV)/wheels/ready
 
 npm: $(E2B_JS)/node_modules
 
@@ -157,13 +175,20 @@ test-deps:
 	@scripts/install.sh debian $(TEST_PACKAGES)
 
 $(VENV)/ready: sdk/python/pyproject.toml | test-deps
-	python3 -m venv $(VENV)
+	python3 -m venv --clear $(VENV)
 	$(VENV)/bin/pip install -q --disable-pip-version-check -e './sdk/python[test]'
 	touch $@
 
-# Debian 12's Node is too old for the E2B SDK, so there npm installs a newer one beside it.
+# What a test installs in a sandbox. The base image has this machine's Debian, and so its Python.
+$(VENV)/wheels/ready: $(VENV)/ready
+	$(VENV)/bin/pip download -q --disable-pip-version-check --only-binary=:all: --python-version "$$(/usr/bin/python3 -V | cut -d' ' -f2)" -d $(@D) openai==3.80.0
+	touch $@
+
+# Where Node is too old for the E2B SDK, conda-forge's is installed beside it.
 $(E2B_JS)/node_modules: $(E2B_JS)/package.json
 	@command -v npm >/dev/null || scripts/install.sh debian nodejs npm
-	cd $(E2B_JS) && npm install --silent --no-package-lock --no-audit --no-fund --no-save \
-		$$(node -p 'parseInt(process.versions.node) < 20 ? "node@20.20.2" : ""')
+	cd $(E2B_JS) && npm install --silent --no-package-lock --no-audit --no-fund --no-save
+	node -e 'process.exit(+(parseFloat(process.versions.node) < 22.19))' || { rm -rf $@/.node && mkdir -p $@/.bin && \
+		micromamba create -y -q -r $(CURDIR)/.cache/node-packages -p $(CURDIR)/$@/.node --override-channels -c conda-forge nodejs=22.21.1 && \
+		ln -sf ../.node/bin/node $@/.bin/node; }
 	touch $@

@@ -252,6 +252,120 @@ func (x *StartRequest) GetOrFilesOnly() bool {
 	return false
 }
 
+type PastLogsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One sandbox's, or else those of all that have the labels.
+	Sandbox       string            `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Limit         uint32            `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastLogsRequest) Reset() {
+	*x = PastLogsRequest{}
+	mi := &file_api_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastLogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastLogsRequest) ProtoMessage() {}
+
+func (x *PastLogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastLogsRequest.ProtoReflect.Descriptor instead.
+func (*PastLogsRequest) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PastLogsRequest) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *PastLogsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *PastLogsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type GraftRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its source is set.
+	Onto          *Graft   `protobuf:"bytes,1,opt,name=onto,proto3" json:"onto,omitempty"`
+	Grafts        []*Graft `protobuf:"bytes,2,rep,name=grafts,proto3" json:"grafts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GraftRequest) Reset() {
+	*x = GraftRequest{}
+	mi := &file_api_host_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GraftRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GraftRequest) ProtoMessage() {}
+
+func (x *GraftRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GraftRequest.ProtoReflect.Descriptor instead.
+func (*GraftRequest) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GraftRequest) GetOnto() *Graft {
+	if x != nil {
+		return x.Onto
+	}
+	return nil
+}
+
+func (x *GraftRequest) GetGrafts() []*Graft {
+	if x != nil {
+		return x.Grafts
+	}
+	return nil
+}
+
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -263,7 +377,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_api_host_proto_msgTypes[3]
+	mi := &file_api_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +389,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[3]
+	mi := &file_api_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +402,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{3}
+	return file_api_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchRequest) GetId() string {
@@ -317,7 +431,7 @@ type Eviction struct {
 
 func (x *Eviction) Reset() {
 	*x = Eviction{}
-	mi := &file_api_host_proto_msgTypes[4]
+	mi := &file_api_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +443,7 @@ func (x *Eviction) String() string {
 func (*Eviction) ProtoMessage() {}
 
 func (x *Eviction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[4]
+	mi := &file_api_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +456,7 @@ func (x *Eviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
 func (*Eviction) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{4}
+	return file_api_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Eviction) GetOnly() [][]byte {
@@ -389,14 +503,19 @@ type HostBatch struct {
 	// For Pause: how long it is until the call is given up.
 	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// For Resume: as in BatchRequest.
-	Salvaged      bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// For Resume: the records of those that were paused when the gateway read them.
+	Copies []*RecordCopy `protobuf:"bytes,170,rep,name=copies,proto3" json:"copies,omitempty"`
+	// For Destroy: they have no tombstones. Any that another call is using is left alone, and is MOVED.
+	IfIdle        bool                `protobuf:"varint,171,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostBatch) Reset() {
 	*x = HostBatch{}
-	mi := &file_api_host_proto_msgTypes[5]
+	mi := &file_api_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +527,7 @@ func (x *HostBatch) String() string {
 func (*HostBatch) ProtoMessage() {}
 
 func (x *HostBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[5]
+	mi := &file_api_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +540,7 @@ func (x *HostBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBatch.ProtoReflect.Descriptor instead.
 func (*HostBatch) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{5}
+	return file_api_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostBatch) GetIds() []string {
@@ -529,6 +648,88 @@ func (x *HostBatch) GetSalvaged() bool {
 	return false
 }
 
+func (x *HostBatch) GetCopies() []*RecordCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *HostBatch) GetIfIdle() bool {
+	if x != nil {
+		return x.IfIdle
+	}
+	return false
+}
+
+func (x *HostBatch) GetServices() map[string]*Service {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+// A key of etcd's, as it was read.
+type RecordCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCopy) Reset() {
+	*x = RecordCopy{}
+	mi := &file_api_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCopy) ProtoMessage() {}
+
+func (x *RecordCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCopy.ProtoReflect.Descriptor instead.
+func (*RecordCopy) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RecordCopy) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RecordCopy) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *RecordCopy) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type Life struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ttl           *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
@@ -539,7 +740,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_api_host_proto_msgTypes[6]
+	mi := &file_api_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +752,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[6]
+	mi := &file_api_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +765,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{6}
+	return file_api_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Life) GetTtl() *durationpb.Duration {
@@ -590,7 +791,7 @@ type HostOutcomes struct {
 
 func (x *HostOutcomes) Reset() {
 	*x = HostOutcomes{}
-	mi := &file_api_host_proto_msgTypes[7]
+	mi := &file_api_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +803,7 @@ func (x *HostOutcomes) String() string {
 func (*HostOutcomes) ProtoMessage() {}
 
 func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[7]
+	mi := &file_api_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +816,7 @@ func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOutcomes.ProtoReflect.Descriptor instead.
 func (*HostOutcomes) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{7}
+	return file_api_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostOutcomes) GetOutcomes() []*Outcome {
@@ -646,13 +847,23 @@ const file_api_host_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
 	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x1c\n" +
 	"\telsewhere\x18, \x01(\bR\telsewhere\x12\"\n" +
-	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\"2\n" +
+	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\"\xbe\x01\n" +
+	"\x0fPastLogsRequest\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12@\n" +
+	"\x06labels\x18\x02 \x03(\v2(.forkyard.v1.PastLogsRequest.LabelsEntryR\x06labels\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\fGraftRequest\x12&\n" +
+	"\x04onto\x18\x01 \x01(\v2\x12.forkyard.v1.GraftR\x04onto\x12*\n" +
+	"\x06grafts\x18\x02 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\"2\n" +
 	"\fFetchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xe0\x04\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc2\x06\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -668,16 +879,28 @@ const file_api_host_proto_rawDesc = "" +
 	"\x0fopen_file_bytes\x18E \x01(\x04R\ropenFileBytes\x127\n" +
 	"\x05lives\x18A \x03(\v2!.forkyard.v1.HostBatch.LivesEntryR\x05lives\x126\n" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
-	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x1aK\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x120\n" +
+	"\x06copies\x18\xaa\x01 \x03(\v2\x17.forkyard.v1.RecordCopyR\x06copies\x12\x18\n" +
+	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12A\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x1aK\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\x1aQ\n" +
+	"\rServicesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"P\n" +
+	"\n" +
+	"RecordCopy\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"i\n" +
 	"\x04Life\x12+\n" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x8f\t\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x8c\n" +
+	"\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
 	"\x05Start\x12\x19.forkyard.v1.StartRequest\x1a\x19.forkyard.v1.HostOutcomes\x12;\n" +
@@ -693,7 +916,9 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06Update\x12\x1a.forkyard.v1.UpdateRequest\x1a\x1a.forkyard.v1.GuestResponse\x123\n" +
 	"\bGetUsage\x12\x13.forkyard.v1.Target\x1a\x12.forkyard.v1.Usage\x12:\n" +
 	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12?\n" +
-	"\vGetSavedLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x120\n" +
+	"\vGetSavedLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12C\n" +
+	"\fListPastLogs\x12\x1c.forkyard.v1.PastLogsRequest\x1a\x15.forkyard.v1.PastLogs\x126\n" +
+	"\x05Graft\x12\x19.forkyard.v1.GraftRequest\x1a\x12.forkyard.v1.Empty\x120\n" +
 	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x122\n" +
 	"\x05Evict\x12\x15.forkyard.v1.Eviction\x1a\x12.forkyard.v1.Empty\x123\n" +
 	"\x05Drain\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12D\n" +
@@ -711,88 +936,106 @@ func file_api_host_proto_rawDescGZIP() []byte {
 	return file_api_host_proto_rawDescData
 }
 
-var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_host_proto_goTypes = []any{
 	(*ReserveRequest)(nil),        // 0: forkyard.v1.ReserveRequest
 	(*ReserveResponse)(nil),       // 1: forkyard.v1.ReserveResponse
 	(*StartRequest)(nil),          // 2: forkyard.v1.StartRequest
-	(*FetchRequest)(nil),          // 3: forkyard.v1.FetchRequest
-	(*Eviction)(nil),              // 4: forkyard.v1.Eviction
-	(*HostBatch)(nil),             // 5: forkyard.v1.HostBatch
-	(*Life)(nil),                  // 6: forkyard.v1.Life
-	(*HostOutcomes)(nil),          // 7: forkyard.v1.HostOutcomes
-	nil,                           // 8: forkyard.v1.HostBatch.LivesEntry
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(*Outcome)(nil),               // 11: forkyard.v1.Outcome
-	(*Empty)(nil),                 // 12: forkyard.v1.Empty
-	(*TakeSnapshotRequest)(nil),   // 13: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 14: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),         // 15: forkyard.v1.UpdateRequest
-	(*Target)(nil),                // 16: forkyard.v1.Target
-	(*GetRequest)(nil),            // 17: forkyard.v1.GetRequest
-	(*ImportImageRequest)(nil),    // 18: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),              // 19: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),         // 20: forkyard.v1.GuestResponse
-	(*Usage)(nil),                 // 21: forkyard.v1.Usage
-	(*CommandLog)(nil),            // 22: forkyard.v1.CommandLog
-	(*Load)(nil),                  // 23: forkyard.v1.Load
-	(*Image)(nil),                 // 24: forkyard.v1.Image
+	(*PastLogsRequest)(nil),       // 3: forkyard.v1.PastLogsRequest
+	(*GraftRequest)(nil),          // 4: forkyard.v1.GraftRequest
+	(*FetchRequest)(nil),          // 5: forkyard.v1.FetchRequest
+	(*Eviction)(nil),              // 6: forkyard.v1.Eviction
+	(*HostBatch)(nil),             // 7: forkyard.v1.HostBatch
+	(*RecordCopy)(nil),            // 8: forkyard.v1.RecordCopy
+	(*Life)(nil),                  // 9: forkyard.v1.Life
+	(*HostOutcomes)(nil),          // 10: forkyard.v1.HostOutcomes
+	nil,                           // 11: forkyard.v1.PastLogsRequest.LabelsEntry
+	nil,                           // 12: forkyard.v1.HostBatch.LivesEntry
+	nil,                           // 13: forkyard.v1.HostBatch.ServicesEntry
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*Graft)(nil),                 // 15: forkyard.v1.Graft
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Outcome)(nil),               // 17: forkyard.v1.Outcome
+	(*Service)(nil),               // 18: forkyard.v1.Service
+	(*Empty)(nil),                 // 19: forkyard.v1.Empty
+	(*TakeSnapshotRequest)(nil),   // 20: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 21: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),         // 22: forkyard.v1.UpdateRequest
+	(*Target)(nil),                // 23: forkyard.v1.Target
+	(*GetRequest)(nil),            // 24: forkyard.v1.GetRequest
+	(*ImportImageRequest)(nil),    // 25: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),              // 26: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),         // 27: forkyard.v1.GuestResponse
+	(*Usage)(nil),                 // 28: forkyard.v1.Usage
+	(*CommandLog)(nil),            // 29: forkyard.v1.CommandLog
+	(*PastLogs)(nil),              // 30: forkyard.v1.PastLogs
+	(*Load)(nil),                  // 31: forkyard.v1.Load
+	(*Image)(nil),                 // 32: forkyard.v1.Image
 }
 var file_api_host_proto_depIdxs = []int32{
-	9,  // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	9,  // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
-	9,  // 2: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	9,  // 3: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
-	8,  // 4: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
-	9,  // 5: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
-	9,  // 6: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
-	10, // 7: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	11, // 8: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	6,  // 9: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	0,  // 10: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 11: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	5,  // 12: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	3,  // 13: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	5,  // 14: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	5,  // 15: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	5,  // 16: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	12, // 17: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	5,  // 18: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	13, // 19: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	14, // 20: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	15, // 21: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	16, // 22: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	17, // 23: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	17, // 24: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	12, // 25: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	4,  // 26: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	12, // 27: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	18, // 28: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 29: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	7,  // 30: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	7,  // 31: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	12, // 32: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	7,  // 33: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	7,  // 34: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	5,  // 35: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	5,  // 36: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	7,  // 37: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	19, // 38: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	20, // 39: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	20, // 40: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	21, // 41: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	22, // 42: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	22, // 43: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	23, // 44: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	12, // 45: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	5,  // 46: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	24, // 47: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	29, // [29:48] is the sub-list for method output_type
-	10, // [10:29] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
+	14, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
+	11, // 2: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
+	15, // 3: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
+	15, // 4: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
+	14, // 5: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	14, // 6: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	12, // 7: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
+	14, // 8: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
+	8,  // 9: forkyard.v1.HostBatch.copies:type_name -> forkyard.v1.RecordCopy
+	13, // 10: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
+	14, // 11: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	16, // 12: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	17, // 13: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	9,  // 14: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	18, // 15: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
+	0,  // 16: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 17: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	7,  // 18: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	5,  // 19: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	7,  // 20: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	7,  // 21: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	7,  // 22: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	19, // 23: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	7,  // 24: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	20, // 25: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	21, // 26: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	22, // 27: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	23, // 28: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	24, // 29: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	24, // 30: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	3,  // 31: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
+	4,  // 32: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
+	19, // 33: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	6,  // 34: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	19, // 35: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
+	25, // 36: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 37: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	10, // 38: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	10, // 39: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	19, // 40: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	10, // 41: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	10, // 42: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	7,  // 43: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	7,  // 44: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	10, // 45: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	26, // 46: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	27, // 47: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	27, // 48: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	28, // 49: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	29, // 50: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	29, // 51: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	30, // 52: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
+	19, // 53: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
+	31, // 54: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	19, // 55: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	7,  // 56: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	32, // 57: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	37, // [37:58] is the sub-list for method output_type
+	16, // [16:37] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }
@@ -807,7 +1050,7 @@ func file_api_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_host_proto_rawDesc), len(file_api_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,7 +28,9 @@ type CompactRequest struct {
 	Part  uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
 	Parts uint32 `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
 	// If set, younger packs are left alone.
-	Before        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	Before *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	// It gathers no small packs.
+	WasteOnly     bool `protobuf:"varint,4,opt,name=waste_only,json=wasteOnly,proto3" json:"waste_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,13 @@ func (x *CompactRequest) GetBefore() *timestamppb.Timestamp {
 		return x.Before
 	}
 	return nil
+}
+
+func (x *CompactRequest) GetWasteOnly() bool {
+	if x != nil {
+		return x.WasteOnly
+	}
+	return false
 }
 
 type CompactResponse struct {
@@ -367,11 +376,13 @@ var File_api_janitor_proto protoreflect.FileDescriptor
 
 const file_api_janitor_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/janitor.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"n\n" +
+	"\x11api/janitor.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8d\x01\n" +
 	"\x0eCompactRequest\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x122\n" +
-	"\x06before\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"6\n" +
+	"\x06before\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\x12\x1d\n" +
+	"\n" +
+	"waste_only\x18\x04 \x01(\bR\twasteOnly\"6\n" +
 	"\x0fCompactResponse\x12#\n" +
 	"\rwritten_bytes\x18\x01 \x01(\x04R\fwrittenBytes\"j\n" +
 	"\fCheckRequest\x12\x12\n" +

@@ -2,3 +2,9 @@ package api
 
 // LabelCachedStep names the sandbox that the snapshot of a build's step was taken of. Builds reuse it only while it has this label.
 const LabelCachedStep = "forkyard.build.sandbox"
+
+// LabelRun names the run that a sandbox or a snapshot belongs to.
+const LabelRun = "run"
+
+// LabelGraft marks the snapshots that forks with grafts start from. They expire after some minutes.
+const LabelGraft = "forkyard.graft"

@@ -180,7 +180,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Change_Kind int32
@@ -232,7 +232,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -285,7 +285,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{74, 0}
 }
 
 type Empty struct {
@@ -341,7 +341,9 @@ type Failure struct {
 	// With UNAVAILABLE: the sandbox is paused with `hold`, or the image is being pulled. Retry for as long as it takes.
 	OnHold bool `protobuf:"varint,22,opt,name=on_hold,json=onHold,proto3" json:"on_hold,omitempty"`
 	// With UNAVAILABLE: a program of the sandbox is in the way, so the wait is no fault of the cluster.
-	Own           bool `protobuf:"varint,50,opt,name=own,proto3" json:"own,omitempty"`
+	Own bool `protobuf:"varint,50,opt,name=own,proto3" json:"own,omitempty"`
+	// With UNAVAILABLE: the gateway cannot reach etcd. Running sandboxes outlast that, so it is worth a long wait.
+	EtcdAway      bool `protobuf:"varint,140,opt,name=etcd_away,json=etcdAway,proto3" json:"etcd_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *Failure) GetOnHold() bool {
 func (x *Failure) GetOwn() bool {
 	if x != nil {
 		return x.Own
+	}
+	return false
+}
+
+func (x *Failure) GetEtcdAway() bool {
+	if x != nil {
+		return x.EtcdAway
 	}
 	return false
 }
@@ -847,6 +856,11 @@ type Spec struct {
 	// sandboxes that a person may come back to, as E2B's auto-pause does. See journal/e2b-layer.md.
 	PauseOnExpiry *bool    `protobuf:"varint,8,opt,name=pause_on_expiry,json=pauseOnExpiry,proto3,oneof" json:"pause_on_expiry,omitempty"`
 	Startup       *Startup `protobuf:"bytes,60,opt,name=startup,proto3" json:"startup,omitempty"`
+	// Each is http://NAME in the sandbox, whatever its network. In a fork, one replaces the inherited one of its name, or with no URL removes it.
+	Services map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Between calls, the sandbox is saved if it has changed and its last save is this old. Zero is never.
+	// Off, for what it costs. Turn it on for rollouts that are too long to do again when a host dies. See journal/periodic-saves.md.
+	SaveEvery     *durationpb.Duration `protobuf:"bytes,141,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +958,74 @@ func (x *Spec) GetStartup() *Startup {
 	return nil
 }
 
+func (x *Spec) GetServices() map[string]*Service {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Spec) GetSaveEvery() *durationpb.Duration {
+	if x != nil {
+		return x.SaveEvery
+	}
+	return nil
+}
+
+// A Service is an HTTP server whose requests may be sent again, so that they outlive a pause or a fork. See docs/services.md.
+type Service struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The host adds these to each request. Only a sandbox's own record has their values: no call returns them, and a fork must give them again.
+	Headers       map[string]string `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Service) Reset() {
+	*x = Service{}
+	mi := &file_api_yard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Service) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Service) ProtoMessage() {}
+
+func (x *Service) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Service.ProtoReflect.Descriptor instead.
+func (*Service) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Service) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Service) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
 // Startup is an image's ENTRYPOINT, CMD and HEALTHCHECK. A sandbox does not run them unless its creator does.
 type Startup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -962,7 +1044,7 @@ type Startup struct {
 
 func (x *Startup) Reset() {
 	*x = Startup{}
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1056,7 @@ func (x *Startup) String() string {
 func (*Startup) ProtoMessage() {}
 
 func (x *Startup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1069,7 @@ func (x *Startup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Startup.ProtoReflect.Descriptor instead.
 func (*Startup) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8}
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Startup) GetEntrypoint() []string {
@@ -1069,7 +1151,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1163,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1176,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1220,7 +1302,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1314,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1327,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Usage) GetParked() bool {
@@ -1321,7 +1403,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1415,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1428,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1434,19 +1516,21 @@ func (x *Snapshot) GetUntried() string {
 }
 
 type Image struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Spec          *Spec                  `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
-	Created       *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created,proto3" json:"created,omitempty"`
-	LogicalBytes  uint64                 `protobuf:"varint,5,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest       string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Spec         *Spec                  `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
+	Created      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=created,proto3" json:"created,omitempty"`
+	LogicalBytes uint64                 `protobuf:"varint,5,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// If the cluster pulled it: the digest of its manifest in the registry, with which REPOSITORY@MANIFEST names the same image for ever.
+	Manifest      string `protobuf:"bytes,121,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1542,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1555,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Image) GetName() string {
@@ -1509,6 +1593,13 @@ func (x *Image) GetLogicalBytes() uint64 {
 	return 0
 }
 
+func (x *Image) GetManifest() string {
+	if x != nil {
+		return x.Manifest
+	}
+	return ""
+}
+
 // Target opens every call to one sandbox.
 type Target struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1529,7 +1620,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1632,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1645,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Target) GetSandbox() string {
@@ -1593,15 +1684,17 @@ func (x *Target) GetImpatient() bool {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// For GetLog: as in Target.
+	Host          string `protobuf:"bytes,150,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1706,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,12 +1719,19 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *GetRequest) GetHost() string {
+	if x != nil {
+		return x.Host
 	}
 	return ""
 }
@@ -1656,14 +1756,16 @@ type ForkRequest struct {
 	// If the source's processes cannot be restored, the children start with its files alone, at generation 2.
 	// Off, as losing processes must be the caller's choice. Turn it on after a fork has said Incompatible, to rescue the files.
 	// See journal/earlier-saves.md.
-	OrFilesOnly   bool `protobuf:"varint,40,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
+	OrFilesOnly bool `protobuf:"varint,40,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
+	// At most 16. The fork is INVALID if one would remove a file that a process of the source has open, or change one that it has mapped.
+	Grafts        []*Graft `protobuf:"bytes,150,rep,name=grafts,proto3" json:"grafts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1777,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1790,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -1772,6 +1874,13 @@ func (x *ForkRequest) GetOrFilesOnly() bool {
 	return false
 }
 
+func (x *ForkRequest) GetGrafts() []*Graft {
+	if x != nil {
+		return x.Grafts
+	}
+	return nil
+}
+
 type isForkRequest_Source interface {
 	isForkRequest_Source()
 }
@@ -1788,6 +1897,256 @@ func (*ForkRequest_Snapshot) isForkRequest_Source() {}
 
 func (*ForkRequest_Image) isForkRequest_Source() {}
 
+// A Graft replaces what is at a path with a file or a directory of another snapshot or image. It copies nothing.
+type Graft struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Types that are valid to be assigned to Source:
+	//
+	//	*Graft_Snapshot
+	//	*Graft_Image
+	Source isGraft_Source `protobuf_oneof:"source"`
+	// What to take, where "/" is all. If it is empty, that is whatever the source has at `path`, even nothing.
+	SourcePath    string `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Graft) Reset() {
+	*x = Graft{}
+	mi := &file_api_yard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Graft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Graft) ProtoMessage() {}
+
+func (x *Graft) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Graft.ProtoReflect.Descriptor instead.
+func (*Graft) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Graft) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Graft) GetSource() isGraft_Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Graft) GetSnapshot() string {
+	if x != nil {
+		if x, ok := x.Source.(*Graft_Snapshot); ok {
+			return x.Snapshot
+		}
+	}
+	return ""
+}
+
+func (x *Graft) GetImage() string {
+	if x != nil {
+		if x, ok := x.Source.(*Graft_Image); ok {
+			return x.Image
+		}
+	}
+	return ""
+}
+
+func (x *Graft) GetSourcePath() string {
+	if x != nil {
+		return x.SourcePath
+	}
+	return ""
+}
+
+type isGraft_Source interface {
+	isGraft_Source()
+}
+
+type Graft_Snapshot struct {
+	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3,oneof"`
+}
+
+type Graft_Image struct {
+	Image string `protobuf:"bytes,3,opt,name=image,proto3,oneof"`
+}
+
+func (*Graft_Snapshot) isGraft_Source() {}
+
+func (*Graft_Image) isGraft_Source() {}
+
+type DeleteSnapshotsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotsRequest) Reset() {
+	*x = DeleteSnapshotsRequest{}
+	mi := &file_api_yard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotsRequest) ProtoMessage() {}
+
+func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+type DeleteSnapshotsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	More          bool                   `protobuf:"varint,1,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotsResponse) Reset() {
+	*x = DeleteSnapshotsResponse{}
+	mi := &file_api_yard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotsResponse) ProtoMessage() {}
+
+func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DeleteSnapshotsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type RenewRunRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Unless it is renewed within this time, its sandboxes are paused. Zero is at once.
+	Lease *durationpb.Duration `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	// That long afterwards they are destroyed, and its snapshots deleted. Unset is a week.
+	Keep          *durationpb.Duration `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewRunRequest) Reset() {
+	*x = RenewRunRequest{}
+	mi := &file_api_yard_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewRunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewRunRequest) ProtoMessage() {}
+
+func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
+func (*RenewRunRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RenewRunRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RenewRunRequest) GetLease() *durationpb.Duration {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *RenewRunRequest) GetKeep() *durationpb.Duration {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
 type AbandonForkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1797,7 +2156,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2168,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2181,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -1842,7 +2201,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2213,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2226,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -1897,7 +2256,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2268,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2281,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -1963,7 +2322,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2334,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2347,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -2015,7 +2374,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2386,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2399,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2061,15 +2420,18 @@ type UpdateRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// Counted from now; zero means for ever. Unset fields stay as they are.
-	Ttl           *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Network       *Network             `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
+	Ttl     *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Network *Network             `protobuf:"bytes,3,opt,name=network,proto3" json:"network,omitempty"`
+	// These are set, and those removed. Snapshots that have been taken keep theirs.
+	Labels        map[string]string `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RemoveLabels  []string          `protobuf:"bytes,151,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2443,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2456,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -2114,6 +2476,20 @@ func (x *UpdateRequest) GetTtl() *durationpb.Duration {
 func (x *UpdateRequest) GetNetwork() *Network {
 	if x != nil {
 		return x.Network
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetRemoveLabels() []string {
+	if x != nil {
+		return x.RemoveLabels
 	}
 	return nil
 }
@@ -2149,21 +2525,23 @@ type BatchRequest struct {
 	OrFilesOnly bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	// For Resume: do only what any call would. A hold stays, and so does a loss. The outcome of a held sandbox has no host.
 	// Off, as ending those is what Resume is for. Turn it on to get a sandbox ready for a client that has no say in either. It gains no
-	// speed. See journal/bug-e2b-connect-ends-hold.md.
+	// speed. See journal/bugs/e2b-connect-ends-hold.md.
 	AsACall bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
 	// For Pause: it ends within this time, and saves small sandboxes first. Those that it has not saved are Unavailable. They run on,
 	// unless their commit was on its way.
 	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// For Resume: a lost sandbox starts with its salvaged files and no processes, or is Invalid if it has none.
 	// Off, as those are from the midst of its work. Turn it on where the files are all that matter. It gains no speed. See journal/salvage-after-a-crash.md.
-	Salvaged      bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// For Resume: where these services now are, for the sandboxes that have them, live ones too. Headers stay unless some are given.
+	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2553,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2566,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -2282,6 +2660,13 @@ func (x *BatchRequest) GetSalvaged() bool {
 	return false
 }
 
+func (x *BatchRequest) GetServices() map[string]*Service {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
 // Progress reports each sandbox of a batch once. One failure stops no other.
 // Empty messages only show that the gateway is alive.
 type Progress struct {
@@ -2299,7 +2684,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2696,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2709,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -2372,7 +2757,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2769,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2782,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Outcome) GetId() string {
@@ -2458,7 +2843,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2855,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2868,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -2520,7 +2905,7 @@ type RollbackRequest struct {
 	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Give up the sandbox's state even if the snapshot's processes do not restore. The call still fails, and a Resume with
 	// or_files_only then gives the snapshot's files. Off, as it loses that state. It also saves the time of a trial restore.
-	// Turn it on to rescue a snapshot's files. See journal/bug-keys-rollbacks-and-whole-backups.md.
+	// Turn it on to rescue a snapshot's files. See journal/bugs/keys-rollbacks-and-whole-backups.md.
 	Force         bool `protobuf:"varint,65,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2528,7 +2913,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2925,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2938,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -2587,7 +2972,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2984,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2997,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -2638,7 +3023,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +3035,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +3048,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2684,7 +3069,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +3081,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +3094,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -2747,14 +3132,16 @@ type ImportImageRequest struct {
 	Stacked bool `protobuf:"varint,60,opt,name=stacked,proto3" json:"stacked,omitempty"`
 	// If the name is taken by then, that image stays, and is the answer. Off, as importing again is how an image is replaced.
 	// A pull turns it on, so that a name keeps its content though its tag moves. It gains no speed. See journal/images-by-reference.md.
-	IfAbsent      bool `protobuf:"varint,120,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfAbsent bool `protobuf:"varint,120,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// As in Image.
+	Manifest      string `protobuf:"bytes,121,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +3153,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +3166,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -2817,6 +3204,13 @@ func (x *ImportImageRequest) GetIfAbsent() bool {
 	return false
 }
 
+func (x *ImportImageRequest) GetManifest() string {
+	if x != nil {
+		return x.Manifest
+	}
+	return ""
+}
+
 type PullImageRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
@@ -2829,7 +3223,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3235,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3248,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -2902,7 +3296,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3308,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3321,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -2998,7 +3392,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3404,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3417,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -3057,7 +3451,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3463,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3476,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -3101,7 +3495,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3507,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3520,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -3156,7 +3550,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3562,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3575,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -3235,7 +3629,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3641,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3654,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3379,7 +3773,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3785,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3798,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -3423,7 +3817,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3829,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3842,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -3477,7 +3871,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3883,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3896,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HostStatus) GetName() string {
@@ -3603,7 +3997,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +4009,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +4022,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -3789,7 +4183,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +4195,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +4208,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -3840,7 +4234,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +4246,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +4259,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -3883,7 +4277,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +4289,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +4302,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 type CollectResponse struct {
@@ -3917,13 +4311,15 @@ type CollectResponse struct {
 	DeletedBytes   uint64                 `protobuf:"varint,2,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	RewrittenBytes uint64                 `protobuf:"varint,3,opt,name=rewritten_bytes,json=rewrittenBytes,proto3" json:"rewritten_bytes,omitempty"`
 	StoredBytes    uint64                 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The garbage was deleted, but the store went away before compaction had ended.
+	Unfinished    bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3935,7 +4331,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4344,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -3979,6 +4375,13 @@ func (x *CollectResponse) GetStoredBytes() uint64 {
 	return 0
 }
 
+func (x *CollectResponse) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
 type FsckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check trees and that packs exist, without reading data chunks.
@@ -3991,7 +4394,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4406,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4419,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -4043,7 +4446,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4458,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4471,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -4129,7 +4532,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4544,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4557,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -4210,14 +4613,21 @@ type ExecRequest struct {
 	// First remove all the sandbox's System V objects.
 	// Off, as programs may be using them. Builds turn it on at the end of a step, whose image may have no ipcrm. Nothing was measured. See
 	// journal/build-mounts.md.
-	RemoveIpc     bool `protobuf:"varint,62,opt,name=remove_ipc,json=removeIpc,proto3" json:"remove_ipc,omitempty"`
+	RemoveIpc bool `protobuf:"varint,62,opt,name=remove_ipc,json=removeIpc,proto3" json:"remove_ipc,omitempty"`
+	// With this, only a max_output that is given kills the command.
+	Keep *Keep `protobuf:"bytes,150,opt,name=keep,proto3" json:"keep,omitempty"`
+	// The script starts with the directory, variables, functions and options that the last one of this name and user ended with.
+	Shell string `protobuf:"bytes,151,opt,name=shell,proto3" json:"shell,omitempty"`
+	// The call is ALREADY_EXISTS if its key has started another command, with this set too.
+	// Off, as a random key needs no check. Turn it on for a key that a program could use twice by mistake. See journal/trainer-sdk.md.
+	CheckKey      bool `protobuf:"varint,152,opt,name=check_key,json=checkKey,proto3" json:"check_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4639,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4652,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -4385,6 +4795,81 @@ func (x *ExecRequest) GetRemoveIpc() bool {
 	return false
 }
 
+func (x *ExecRequest) GetKeep() *Keep {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+func (x *ExecRequest) GetShell() string {
+	if x != nil {
+		return x.Shell
+	}
+	return ""
+}
+
+func (x *ExecRequest) GetCheckKey() bool {
+	if x != nil {
+		return x.CheckKey
+	}
+	return false
+}
+
+// Keep cuts the middle out of each output, and puts a line in its place that says how much. The tail is sent when the command ends.
+type Keep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Head  uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	// At most 256 KiB.
+	Tail          uint64 `protobuf:"varint,2,opt,name=tail,proto3" json:"tail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keep) Reset() {
+	*x = Keep{}
+	mi := &file_api_yard_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keep) ProtoMessage() {}
+
+func (x *Keep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keep.ProtoReflect.Descriptor instead.
+func (*Keep) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Keep) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *Keep) GetTail() uint64 {
+	if x != nil {
+		return x.Tail
+	}
+	return 0
+}
+
 type Window struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          uint32                 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
@@ -4395,7 +4880,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4892,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4905,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -4457,7 +4942,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4954,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4967,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -4575,7 +5060,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +5072,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +5085,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Started) GetCommand() string {
@@ -4665,14 +5150,18 @@ type Exit struct {
 	// A likely cause of its failure that its own output does not give, such as closed egress.
 	Hint string `protobuf:"bytes,60,opt,name=hint,proto3" json:"hint,omitempty"`
 	// A filter that it left running, such as tee or sort, still had its output open, so more of that may have been to come.
-	OutputCut     bool `protobuf:"varint,75,opt,name=output_cut,json=outputCut,proto3" json:"output_cut,omitempty"`
+	OutputCut bool `protobuf:"varint,75,opt,name=output_cut,json=outputCut,proto3" json:"output_cut,omitempty"`
+	// As time(1) gives them: the CPU time of its first process and of all that were waited for, and the largest resident set among them.
+	// The latter counts from the last time that the sandbox was restored.
+	CpuUs         uint64 `protobuf:"varint,150,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	PeakMemory    uint64 `protobuf:"varint,151,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +5173,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +5186,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -4756,6 +5245,20 @@ func (x *Exit) GetOutputCut() bool {
 	return false
 }
 
+func (x *Exit) GetCpuUs() uint64 {
+	if x != nil {
+		return x.CpuUs
+	}
+	return 0
+}
+
+func (x *Exit) GetPeakMemory() uint64 {
+	if x != nil {
+		return x.PeakMemory
+	}
+	return 0
+}
+
 type CommandLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of their ends. Those that are still running come last.
@@ -4763,14 +5266,16 @@ type CommandLog struct {
 	// How many older ones are no longer kept.
 	Dropped uint64 `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The log is that of a saved state: of a snapshot, or of a sandbox that is paused or lost.
-	Saved         bool `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved bool `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
+	// It is from when a sandbox that is now gone was paused or failed. A host that has died since may have run more commands.
+	MaybePartial  bool `protobuf:"varint,150,opt,name=maybe_partial,json=maybePartial,proto3" json:"maybe_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +5287,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +5300,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -4817,6 +5322,151 @@ func (x *CommandLog) GetSaved() bool {
 		return x.Saved
 	}
 	return false
+}
+
+func (x *CommandLog) GetMaybePartial() bool {
+	if x != nil {
+		return x.MaybePartial
+	}
+	return false
+}
+
+// A PastLog is a sandbox's log as it was when the sandbox left a host.
+type PastLog struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox    string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Labels     map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Ended      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	// It was destroyed there, so no host has a later one.
+	Last          bool        `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Log           *CommandLog `protobuf:"bytes,7,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastLog) Reset() {
+	*x = PastLog{}
+	mi := &file_api_yard_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastLog) ProtoMessage() {}
+
+func (x *PastLog) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
+func (*PastLog) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *PastLog) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *PastLog) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *PastLog) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PastLog) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *PastLog) GetEnded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *PastLog) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *PastLog) GetLog() *CommandLog {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+type PastLogs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Logs          []*PastLog             `protobuf:"bytes,1,rep,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastLogs) Reset() {
+	*x = PastLogs{}
+	mi := &file_api_yard_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastLogs) ProtoMessage() {}
+
+func (x *PastLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
+func (*PastLogs) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *PastLogs) GetLogs() []*PastLog {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
 }
 
 type LogEntry struct {
@@ -4841,7 +5491,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +5503,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +5516,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -4959,7 +5609,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +5621,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4984,7 +5634,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -5070,7 +5720,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5732,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5745,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -5159,7 +5809,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5821,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5834,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -5226,7 +5876,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +5888,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5901,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -5286,7 +5936,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5948,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5961,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -5350,7 +6000,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5362,7 +6012,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5375,7 +6025,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -5430,15 +6080,17 @@ func (x *CommandInfo) GetPty() bool {
 type ListCommandsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those still running.
-	Commands      []*CommandInfo `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
-	Generation    uint64         `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Commands   []*CommandInfo `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	Generation uint64         `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The latest 64 that have ended and can be attached to, latest first, with only their ids, pids and terminals.
+	Ended         []*CommandInfo `protobuf:"bytes,150,rep,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +6102,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +6115,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -5480,6 +6132,13 @@ func (x *ListCommandsResponse) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *ListCommandsResponse) GetEnded() []*CommandInfo {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 type ReadFileRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -5492,7 +6151,7 @@ type ReadFileRequest struct {
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Checksum uint32 `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Send it even if a fault has harmed a background job, and no command has reported that. Off, as that may be a wrong result. Turn
-	// it on if nothing is scored. Nothing was measured. See journal/bug-background-time.md.
+	// it on if nothing is scored. Nothing was measured. See journal/bugs/background-time.md.
 	AcceptInterrupted bool `protobuf:"varint,7,opt,name=accept_interrupted,json=acceptInterrupted,proto3" json:"accept_interrupted,omitempty"`
 	// In place of a path that is not UTF-8.
 	RawPath       []byte `protobuf:"bytes,60,opt,name=raw_path,json=rawPath,proto3" json:"raw_path,omitempty"`
@@ -5502,7 +6161,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5514,7 +6173,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5527,7 +6186,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -5599,7 +6258,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5611,7 +6270,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5624,7 +6283,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -5674,7 +6333,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5686,7 +6345,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5699,7 +6358,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -5795,7 +6454,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5807,7 +6466,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5820,7 +6479,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -5880,7 +6539,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5892,7 +6551,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5905,7 +6564,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -5957,7 +6616,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5969,7 +6628,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6641,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -6041,7 +6700,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6053,7 +6712,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6066,7 +6725,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FileInfo) GetName() string {
@@ -6149,7 +6808,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6161,7 +6820,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6174,7 +6833,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -6201,7 +6860,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6213,7 +6872,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6226,7 +6885,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -6257,7 +6916,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6269,7 +6928,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6282,7 +6941,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -6325,7 +6984,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6337,7 +6996,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6350,7 +7009,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -6372,7 +7031,7 @@ var File_api_yard_proto protoreflect.FileDescriptor
 const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/yard.proto\x12\vforkyard.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\a\n" +
-	"\x05Empty\"\x8c\x05\n" +
+	"\x05Empty\"\xaa\x05\n" +
 	"\aFailure\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.forkyard.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
@@ -6383,7 +7042,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04exit\x18\x14 \x01(\v2\x11.forkyard.v1.ExitR\x04exit\x122\n" +
 	"\totherwise\x18\x15 \x01(\v2\x14.forkyard.v1.FailureR\totherwise\x12\x17\n" +
 	"\aon_hold\x18\x16 \x01(\bR\x06onHold\x12\x10\n" +
-	"\x03own\x182 \x01(\bR\x03own\"\x9a\x02\n" +
+	"\x03own\x182 \x01(\bR\x03own\x12\x1c\n" +
+	"\tetcd_away\x18\x8c\x01 \x01(\bR\betcdAway\"\x9a\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\x0f\n" +
@@ -6435,7 +7095,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
-	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xcb\x03\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\"\x97\x05\n" +
 	"\x04Spec\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.forkyard.v1.LimitsR\x06limits\x12.\n" +
 	"\anetwork\x18\x02 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12,\n" +
@@ -6445,12 +7105,24 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x13still_between_calls\x18\x06 \x01(\bH\x00R\x11stillBetweenCalls\x88\x01\x01\x12\x14\n" +
 	"\x05image\x18\a \x01(\tR\x05image\x12+\n" +
 	"\x0fpause_on_expiry\x18\b \x01(\bH\x01R\rpauseOnExpiry\x88\x01\x01\x12.\n" +
-	"\astartup\x18< \x01(\v2\x14.forkyard.v1.StartupR\astartup\x1a6\n" +
+	"\astartup\x18< \x01(\v2\x14.forkyard.v1.StartupR\astartup\x12<\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2\x1f.forkyard.v1.Spec.ServicesEntryR\bservices\x129\n" +
+	"\n" +
+	"save_every\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tsaveEvery\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x16\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
+	"\rServicesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\xf0\x01\n" +
+	"\x10_pause_on_expiry\"\x94\x01\n" +
+	"\aService\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12;\n" +
+	"\aheaders\x18\x02 \x03(\v2!.forkyard.v1.Service.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x01\n" +
 	"\aStartup\x12\x1e\n" +
 	"\n" +
 	"entrypoint\x18\x01 \x03(\tR\n" +
@@ -6515,13 +7187,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\auntried\x187 \x01(\tR\auntried\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x01\n" +
 	"\x05Image\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12%\n" +
 	"\x04spec\x18\x03 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12#\n" +
-	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\"\x86\x01\n" +
+	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12\x1a\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\"\x86\x01\n" +
 	"\x06Target\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -6529,10 +7202,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"generation\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
-	"\timpatient\x18F \x01(\bR\timpatient\"\x1c\n" +
+	"\timpatient\x18F \x01(\bR\timpatient\"1\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xab\x03\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
+	"\x04host\x18\x96\x01 \x01(\tR\x04host\"\xd8\x03\n" +
 	"\vForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
@@ -6543,11 +7217,30 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03ttl\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x12\n" +
 	"\x04host\x18\b \x01(\tR\x04host\x12/\n" +
 	"\x05queue\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\"\n" +
-	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\x1a9\n" +
+	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\x12+\n" +
+	"\x06grafts\x18\x96\x01 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
-	"\x06source\"&\n" +
+	"\x06source\"|\n" +
+	"\x05Graft\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
+	"\x05image\x18\x03 \x01(\tH\x00R\x05image\x12\x1f\n" +
+	"\vsource_path\x18\x04 \x01(\tR\n" +
+	"sourcePathB\b\n" +
+	"\x06source\"\x9c\x01\n" +
+	"\x16DeleteSnapshotsRequest\x12G\n" +
+	"\x06labels\x18\x01 \x03(\v2/.forkyard.v1.DeleteSnapshotsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
+	"\x17DeleteSnapshotsResponse\x12\x12\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"\x85\x01\n" +
+	"\x0fRenewRunRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x05lease\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12-\n" +
+	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\"&\n" +
 	"\x12AbandonForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"o\n" +
 	"\fForkResponse\x122\n" +
@@ -6566,11 +7259,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"i\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.forkyard.v1.SnapshotR\tsnapshots\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\x9f\x01\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\xc1\x02\n" +
 	"\rUpdateRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12+\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12.\n" +
-	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetworkJ\x04\b\x04\x10\x05\"\xed\x03\n" +
+	"\anetwork\x18\x03 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12?\n" +
+	"\x06labels\x18\x96\x01 \x03(\v2&.forkyard.v1.UpdateRequest.LabelsEntryR\x06labels\x12$\n" +
+	"\rremove_labels\x18\x97\x01 \x03(\tR\fremoveLabels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\x86\x05\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -6584,10 +7282,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12\x1a\n" +
 	"\tas_a_call\x18F \x01(\bR\aasACall\x126\n" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
-	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x1a9\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x12D\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2'.forkyard.v1.BatchRequest.ServicesEntryR\bservices\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
+	"\rServicesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"\x89\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x120\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12\x14\n" +
@@ -6628,13 +7330,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\"\x98\x01\n" +
+	"\bMODIFIED\x10\x03\"\xb4\x01\n" +
 	"\x12ImportImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
 	"\x03tar\x18\x03 \x01(\fR\x03tar\x12\x18\n" +
 	"\astacked\x18< \x01(\bR\astacked\x12\x1b\n" +
-	"\tif_absent\x18x \x01(\bR\bifAbsent\"h\n" +
+	"\tif_absent\x18x \x01(\bR\bifAbsent\x12\x1a\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\"h\n" +
 	"\x10PullImageRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +
@@ -6734,12 +7437,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\"\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x10\n" +
-	"\x0eCollectRequest\"\xa7\x01\n" +
+	"\x0eCollectRequest\"\xc7\x01\n" +
 	"\x0fCollectResponse\x12#\n" +
 	"\rdeleted_packs\x18\x01 \x01(\x04R\fdeletedPacks\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x12'\n" +
 	"\x0frewritten_bytes\x18\x03 \x01(\x04R\x0erewrittenBytes\x12!\n" +
-	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\"#\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x05 \x01(\bR\n" +
+	"unfinished\"#\n" +
 	"\vFsckRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd3\x01\n" +
 	"\fFsckResponse\x12\x14\n" +
@@ -6755,7 +7461,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xb7\x05\n" +
+	"generation\"\x94\x06\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -6782,10 +7488,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bunlogged\x18< \x01(\bR\bunlogged\x12\x1b\n" +
 	"\tkeep_path\x18= \x01(\bR\bkeepPath\x12\x1d\n" +
 	"\n" +
-	"remove_ipc\x18> \x01(\bR\tremoveIpc\x1a6\n" +
+	"remove_ipc\x18> \x01(\bR\tremoveIpc\x12&\n" +
+	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x15\n" +
+	"\x05shell\x18\x97\x01 \x01(\tR\x05shell\x12\x1c\n" +
+	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\".\n" +
+	"\x04Keep\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
+	"\x04tail\x18\x02 \x01(\x04R\x04tail\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x12\n" +
 	"\x04cols\x18\x02 \x01(\rR\x04cols\"\xa3\x01\n" +
@@ -6804,7 +7516,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12#\n" +
 	"\rstdout_offset\x18) \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18* \x01(\x04R\fstderrOffset\x12\x10\n" +
-	"\x03cut\x18+ \x01(\bR\x03cut\"\x92\x02\n" +
+	"\x03cut\x18+ \x01(\bR\x03cut\"\xcc\x02\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -6814,12 +7526,31 @@ const file_api_yard_proto_rawDesc = "" +
 	"\toom_kills\x18\x15 \x01(\rR\boomKills\x12\x12\n" +
 	"\x04hint\x18< \x01(\tR\x04hint\x12\x1d\n" +
 	"\n" +
-	"output_cut\x18K \x01(\bR\toutputCut\"m\n" +
+	"output_cut\x18K \x01(\bR\toutputCut\x12\x16\n" +
+	"\x06cpu_us\x18\x96\x01 \x01(\x04R\x05cpuUs\x12 \n" +
+	"\vpeak_memory\x18\x97\x01 \x01(\x04R\n" +
+	"peakMemory\"\x93\x01\n" +
 	"\n" +
 	"CommandLog\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.LogEntryR\aentries\x12\x18\n" +
 	"\adropped\x18\x02 \x01(\x04R\adropped\x12\x14\n" +
-	"\x05saved\x18\x03 \x01(\bR\x05saved\"\xa3\x02\n" +
+	"\x05saved\x18\x03 \x01(\bR\x05saved\x12$\n" +
+	"\rmaybe_partial\x18\x96\x01 \x01(\bR\fmaybePartial\"\xbf\x02\n" +
+	"\aPastLog\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x128\n" +
+	"\x06labels\x18\x04 \x03(\v2 .forkyard.v1.PastLog.LabelsEntryR\x06labels\x120\n" +
+	"\x05ended\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\x12)\n" +
+	"\x03log\x18\a \x01(\v2\x17.forkyard.v1.CommandLogR\x03log\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
+	"\bPastLogs\x12(\n" +
+	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xa3\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x124\n" +
@@ -6873,12 +7604,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03pty\x18\a \x01(\bR\x03pty\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"l\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
 	"\x14ListCommandsResponse\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\bcommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x84\x02\n" +
+	"generation\x12/\n" +
+	"\x05ended\x18\x96\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\x05ended\"\x84\x02\n" +
 	"\x0fReadFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
@@ -6965,7 +7697,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"half_close\x18F \x01(\bR\thalfClose\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
-	"\x03end\x18F \x01(\bR\x03end2\xe3\x0f\n" +
+	"\x03end\x18F \x01(\bR\x03end2\xf6\x11\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -6981,9 +7713,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bRollback\x12\x1c.forkyard.v1.RollbackRequest\x1a\x14.forkyard.v1.Sandbox\x12=\n" +
 	"\vGetSnapshot\x12\x17.forkyard.v1.GetRequest\x1a\x15.forkyard.v1.Snapshot\x12M\n" +
 	"\rListSnapshots\x12\x18.forkyard.v1.ListRequest\x1a\".forkyard.v1.ListSnapshotsResponse\x12=\n" +
-	"\x0eDeleteSnapshot\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12=\n" +
+	"\x0eDeleteSnapshot\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12\\\n" +
+	"\x0fDeleteSnapshots\x12#.forkyard.v1.DeleteSnapshotsRequest\x1a$.forkyard.v1.DeleteSnapshotsResponse\x12=\n" +
 	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12:\n" +
-	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12D\n" +
+	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12;\n" +
+	"\bListLogs\x12\x18.forkyard.v1.ListRequest\x1a\x15.forkyard.v1.PastLogs\x12<\n" +
+	"\bRenewRun\x12\x1c.forkyard.v1.RenewRunRequest\x1a\x12.forkyard.v1.Empty\x128\n" +
+	"\tForgetRun\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12D\n" +
 	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
 	"\tPullImage\x12\x1d.forkyard.v1.PullImageRequest\x1a\x12.forkyard.v1.Image\x12B\n" +
 	"\n" +
@@ -7034,293 +7770,332 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_api_yard_proto_goTypes = []any{
-	(Failure_Kind)(0),              // 0: forkyard.v1.Failure.Kind
-	(Sandbox_State)(0),             // 1: forkyard.v1.Sandbox.State
-	(Change_Kind)(0),               // 2: forkyard.v1.Change.Kind
-	(WriteArchiveRequest_Links)(0), // 3: forkyard.v1.WriteArchiveRequest.Links
-	(*Empty)(nil),                  // 4: forkyard.v1.Empty
-	(*Failure)(nil),                // 5: forkyard.v1.Failure
-	(*Saved)(nil),                  // 6: forkyard.v1.Saved
-	(*Salvage)(nil),                // 7: forkyard.v1.Salvage
-	(*Timing)(nil),                 // 8: forkyard.v1.Timing
-	(*Limits)(nil),                 // 9: forkyard.v1.Limits
-	(*Network)(nil),                // 10: forkyard.v1.Network
-	(*Spec)(nil),                   // 11: forkyard.v1.Spec
-	(*Startup)(nil),                // 12: forkyard.v1.Startup
-	(*Sandbox)(nil),                // 13: forkyard.v1.Sandbox
-	(*Usage)(nil),                  // 14: forkyard.v1.Usage
-	(*Snapshot)(nil),               // 15: forkyard.v1.Snapshot
-	(*Image)(nil),                  // 16: forkyard.v1.Image
-	(*Target)(nil),                 // 17: forkyard.v1.Target
-	(*GetRequest)(nil),             // 18: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),            // 19: forkyard.v1.ForkRequest
-	(*AbandonForkRequest)(nil),     // 20: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),           // 21: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),            // 22: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),  // 23: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),  // 24: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),          // 25: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),           // 26: forkyard.v1.BatchRequest
-	(*Progress)(nil),               // 27: forkyard.v1.Progress
-	(*Outcome)(nil),                // 28: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),    // 29: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),        // 30: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),            // 31: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),           // 32: forkyard.v1.DiffResponse
-	(*Change)(nil),                 // 33: forkyard.v1.Change
-	(*ImportImageRequest)(nil),     // 34: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),       // 35: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),      // 36: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),       // 37: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),      // 38: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),     // 39: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),          // 40: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),         // 41: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),      // 42: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),     // 43: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),             // 44: forkyard.v1.HostStatus
-	(*Load)(nil),                   // 45: forkyard.v1.Load
-	(*EvictRequest)(nil),           // 46: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),           // 47: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),         // 48: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),        // 49: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),            // 50: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),           // 51: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),          // 52: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),            // 53: forkyard.v1.ExecRequest
-	(*Window)(nil),                 // 54: forkyard.v1.Window
-	(*ExecEvent)(nil),              // 55: forkyard.v1.ExecEvent
-	(*Started)(nil),                // 56: forkyard.v1.Started
-	(*Exit)(nil),                   // 57: forkyard.v1.Exit
-	(*CommandLog)(nil),             // 58: forkyard.v1.CommandLog
-	(*LogEntry)(nil),               // 59: forkyard.v1.LogEntry
-	(*Stalled)(nil),                // 60: forkyard.v1.Stalled
-	(*AttachRequest)(nil),          // 61: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),           // 62: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),          // 63: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),          // 64: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),            // 65: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),   // 66: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),        // 67: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),       // 68: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),       // 69: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),    // 70: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),            // 71: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),            // 72: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),               // 73: forkyard.v1.FileInfo
-	(*StatResponse)(nil),           // 74: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),        // 75: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),            // 76: forkyard.v1.DialRequest
-	(*DialResponse)(nil),           // 77: forkyard.v1.DialResponse
-	nil,                            // 78: forkyard.v1.Spec.EnvEntry
-	nil,                            // 79: forkyard.v1.Sandbox.LabelsEntry
-	nil,                            // 80: forkyard.v1.Snapshot.LabelsEntry
-	nil,                            // 81: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                            // 82: forkyard.v1.ListRequest.LabelsEntry
-	nil,                            // 83: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                            // 84: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                            // 85: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                            // 86: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                            // 87: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                            // 88: forkyard.v1.ExecRequest.EnvEntry
-	nil,                            // 89: forkyard.v1.CommandInfo.EnvEntry
-	nil,                            // 90: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                            // 91: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),    // 92: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),  // 93: google.protobuf.Timestamp
+	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
+	(Sandbox_State)(0),              // 1: forkyard.v1.Sandbox.State
+	(Change_Kind)(0),                // 2: forkyard.v1.Change.Kind
+	(WriteArchiveRequest_Links)(0),  // 3: forkyard.v1.WriteArchiveRequest.Links
+	(*Empty)(nil),                   // 4: forkyard.v1.Empty
+	(*Failure)(nil),                 // 5: forkyard.v1.Failure
+	(*Saved)(nil),                   // 6: forkyard.v1.Saved
+	(*Salvage)(nil),                 // 7: forkyard.v1.Salvage
+	(*Timing)(nil),                  // 8: forkyard.v1.Timing
+	(*Limits)(nil),                  // 9: forkyard.v1.Limits
+	(*Network)(nil),                 // 10: forkyard.v1.Network
+	(*Spec)(nil),                    // 11: forkyard.v1.Spec
+	(*Service)(nil),                 // 12: forkyard.v1.Service
+	(*Startup)(nil),                 // 13: forkyard.v1.Startup
+	(*Sandbox)(nil),                 // 14: forkyard.v1.Sandbox
+	(*Usage)(nil),                   // 15: forkyard.v1.Usage
+	(*Snapshot)(nil),                // 16: forkyard.v1.Snapshot
+	(*Image)(nil),                   // 17: forkyard.v1.Image
+	(*Target)(nil),                  // 18: forkyard.v1.Target
+	(*GetRequest)(nil),              // 19: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),             // 20: forkyard.v1.ForkRequest
+	(*Graft)(nil),                   // 21: forkyard.v1.Graft
+	(*DeleteSnapshotsRequest)(nil),  // 22: forkyard.v1.DeleteSnapshotsRequest
+	(*DeleteSnapshotsResponse)(nil), // 23: forkyard.v1.DeleteSnapshotsResponse
+	(*RenewRunRequest)(nil),         // 24: forkyard.v1.RenewRunRequest
+	(*AbandonForkRequest)(nil),      // 25: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 26: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 27: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 28: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 29: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 30: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 31: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 32: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 33: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 34: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 35: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 36: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 37: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 38: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 39: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 40: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 41: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 42: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 43: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 44: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 45: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 46: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 47: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 48: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 49: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 50: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 51: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 52: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 53: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 54: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 55: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 56: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 57: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 58: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 59: forkyard.v1.Keep
+	(*Window)(nil),                  // 60: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 61: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 62: forkyard.v1.Started
+	(*Exit)(nil),                    // 63: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 64: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 65: forkyard.v1.PastLog
+	(*PastLogs)(nil),                // 66: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 67: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 68: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 69: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 70: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 71: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 72: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 73: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 74: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),         // 75: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 76: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 77: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 78: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 79: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 80: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 81: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 82: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 83: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 84: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 85: forkyard.v1.DialResponse
+	nil,                             // 86: forkyard.v1.Spec.EnvEntry
+	nil,                             // 87: forkyard.v1.Spec.ServicesEntry
+	nil,                             // 88: forkyard.v1.Service.HeadersEntry
+	nil,                             // 89: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 90: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 91: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 92: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 93: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 94: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 95: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 96: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 97: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 98: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 99: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 100: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 101: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 102: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 103: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 104: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 105: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 106: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 107: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	92,  // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	106, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	57,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	63,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	93,  // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	107, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	78,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	12,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	1,   // 11: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	11,  // 12: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	79,  // 13: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	6,   // 14: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	93,  // 15: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	93,  // 16: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	14,  // 17: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	92,  // 18: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	11,  // 19: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	80,  // 20: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	93,  // 21: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	93,  // 22: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	8,   // 23: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	11,  // 24: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	93,  // 25: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	11,  // 26: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	81,  // 27: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	92,  // 28: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	92,  // 29: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	13,  // 30: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 31: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	82,  // 32: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	13,  // 33: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	15,  // 34: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	17,  // 35: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	92,  // 36: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 37: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	83,  // 38: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	92,  // 39: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	92,  // 40: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	28,  // 41: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 42: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 43: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	17,  // 44: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	84,  // 45: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	92,  // 46: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	17,  // 47: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	33,  // 48: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 49: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 50: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	85,  // 51: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 52: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	16,  // 53: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	44,  // 54: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	86,  // 55: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	87,  // 56: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	45,  // 57: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	17,  // 58: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	88,  // 59: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	92,  // 60: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	54,  // 61: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	56,  // 62: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	57,  // 63: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	60,  // 64: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	15,  // 65: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 66: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	60,  // 67: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	59,  // 68: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	93,  // 69: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	57,  // 70: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	17,  // 71: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	17,  // 72: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	17,  // 73: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	17,  // 74: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	54,  // 75: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	89,  // 76: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	65,  // 77: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	17,  // 78: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	17,  // 79: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	90,  // 80: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	17,  // 81: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 82: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	17,  // 83: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	17,  // 84: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	93,  // 85: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	91,  // 86: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	73,  // 87: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	73,  // 88: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	17,  // 89: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	19,  // 90: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	20,  // 91: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	18,  // 92: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	22,  // 93: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	25,  // 94: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	26,  // 95: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	26,  // 96: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	26,  // 97: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	26,  // 98: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	29,  // 99: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	30,  // 100: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	18,  // 101: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 102: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	18,  // 103: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	31,  // 104: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	18,  // 105: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	34,  // 106: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	35,  // 107: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	36,  // 108: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	37,  // 109: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	18,  // 110: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	38,  // 111: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	18,  // 112: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	40,  // 113: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	46,  // 114: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	47,  // 115: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	18,  // 116: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	48,  // 117: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	50,  // 118: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	4,   // 119: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
-	42,  // 120: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	53,  // 121: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	61,  // 122: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	62,  // 123: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	63,  // 124: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	64,  // 125: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	17,  // 126: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	67,  // 127: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	69,  // 128: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	70,  // 129: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	71,  // 130: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	71,  // 131: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	71,  // 132: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	71,  // 133: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	71,  // 134: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	72,  // 135: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	76,  // 136: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	21,  // 137: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 138: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	13,  // 139: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	23,  // 140: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	13,  // 141: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	27,  // 142: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	27,  // 143: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	27,  // 144: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	27,  // 145: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	15,  // 146: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	13,  // 147: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	15,  // 148: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	24,  // 149: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 150: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	32,  // 151: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	58,  // 152: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	16,  // 153: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	16,  // 154: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	16,  // 155: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	16,  // 156: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	16,  // 157: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	39,  // 158: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 159: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	41,  // 160: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 161: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	27,  // 162: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 163: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	49,  // 164: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	51,  // 165: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 166: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	43,  // 167: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	55,  // 168: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	55,  // 169: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	52,  // 170: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	52,  // 171: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	52,  // 172: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	66,  // 173: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	68,  // 174: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	52,  // 175: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	52,  // 176: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	68,  // 177: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	74,  // 178: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	75,  // 179: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	52,  // 180: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	52,  // 181: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	52,  // 182: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	77,  // 183: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	137, // [137:184] is the sub-list for method output_type
-	90,  // [90:137] is the sub-list for method input_type
-	90,  // [90:90] is the sub-list for extension type_name
-	90,  // [90:90] is the sub-list for extension extendee
-	0,   // [0:90] is the sub-list for field type_name
+	86,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	13,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	87,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	106, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	88,  // 13: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	1,   // 14: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	11,  // 15: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	89,  // 16: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	6,   // 17: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	107, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	107, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	15,  // 20: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	106, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	11,  // 22: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	90,  // 23: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	107, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	107, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	8,   // 26: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	11,  // 27: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	107, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	11,  // 29: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	91,  // 30: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	106, // 31: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	106, // 32: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	21,  // 33: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	92,  // 34: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	106, // 35: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	106, // 36: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	14,  // 37: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 38: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	93,  // 39: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	14,  // 40: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	16,  // 41: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	18,  // 42: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	106, // 43: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 44: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	94,  // 45: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	95,  // 46: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	106, // 47: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	106, // 48: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	96,  // 49: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	33,  // 50: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 51: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 52: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	18,  // 53: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	97,  // 54: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	106, // 55: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	18,  // 56: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	38,  // 57: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 58: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 59: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	98,  // 60: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 61: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	17,  // 62: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	49,  // 63: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	99,  // 64: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	100, // 65: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	50,  // 66: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	18,  // 67: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	101, // 68: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	106, // 69: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	60,  // 70: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	59,  // 71: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	62,  // 72: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	63,  // 73: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	68,  // 74: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 75: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 76: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	68,  // 77: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	67,  // 78: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	102, // 79: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	107, // 80: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	64,  // 81: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	65,  // 82: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	107, // 83: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	63,  // 84: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 85: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 86: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 87: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 88: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	60,  // 89: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	103, // 90: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	73,  // 91: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	73,  // 92: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	18,  // 93: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 94: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	104, // 95: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 96: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 97: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 98: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 99: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	107, // 100: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	105, // 101: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	81,  // 102: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	81,  // 103: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 104: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 105: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 106: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 107: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	25,  // 108: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 109: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	27,  // 110: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	30,  // 111: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	31,  // 112: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	31,  // 113: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	31,  // 114: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	31,  // 115: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	34,  // 116: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	35,  // 117: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 118: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	27,  // 119: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 120: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 121: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	36,  // 122: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 123: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	27,  // 124: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	24,  // 125: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	19,  // 126: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	39,  // 127: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	40,  // 128: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	41,  // 129: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	42,  // 130: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 131: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	43,  // 132: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 133: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	45,  // 134: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	51,  // 135: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	52,  // 136: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 137: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	53,  // 138: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	55,  // 139: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	4,   // 140: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
+	47,  // 141: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	58,  // 142: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	69,  // 143: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	70,  // 144: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	71,  // 145: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	72,  // 146: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 147: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	75,  // 148: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	77,  // 149: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	78,  // 150: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	79,  // 151: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	79,  // 152: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	79,  // 153: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	79,  // 154: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	79,  // 155: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	80,  // 156: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	84,  // 157: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	26,  // 158: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 159: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 160: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	28,  // 161: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 162: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	32,  // 163: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	32,  // 164: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	32,  // 165: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	32,  // 166: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 167: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 168: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 169: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	29,  // 170: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 171: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	23,  // 172: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	37,  // 173: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	64,  // 174: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	66,  // 175: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	4,   // 176: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Empty
+	4,   // 177: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	17,  // 178: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 179: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 180: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 181: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 182: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	44,  // 183: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 184: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	46,  // 185: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 186: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	32,  // 187: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 188: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	54,  // 189: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	56,  // 190: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 191: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	48,  // 192: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	61,  // 193: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	61,  // 194: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	57,  // 195: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	57,  // 196: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	57,  // 197: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	74,  // 198: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	76,  // 199: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	57,  // 200: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	57,  // 201: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	76,  // 202: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	82,  // 203: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	83,  // 204: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	57,  // 205: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	57,  // 206: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	57,  // 207: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	85,  // 208: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	158, // [158:209] is the sub-list for method output_type
+	107, // [107:158] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -7329,11 +8104,15 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[15].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[16].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[51].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[17].OneofWrappers = []any{
+		(*Graft_Snapshot)(nil),
+		(*Graft_Image)(nil),
+	}
+	file_api_yard_proto_msgTypes[57].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
@@ -7345,7 +8124,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   88,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

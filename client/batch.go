@@ -31,6 +31,8 @@ type Batch struct {
 	OrFilesOnly bool
 	// Salvaged is for Resume: a sandbox that was lost in a crash starts with its files as they were then, and no processes.
 	Salvaged bool
+	// Services is for Resume: where these services now are, for the sandboxes that have them.
+	Services map[string]*api.Service
 	// AsACall is for Resume: a hold stays, and so does a loss.
 	AsACall bool
 	// Hold is for Pause: only Resume then ends it, and calls that would resume a sandbox wait for that.
@@ -157,7 +159,7 @@ const deadlineGrace = time.Second
 func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*api.Outcome, error) {
 	req := &api.BatchRequest{
 		Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid,
-		Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly, AsACall: b.AsACall, Salvaged: b.Salvaged,
+		Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly, AsACall: b.AsACall, Salvaged: b.Salvaged, Services: b.Services,
 	}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)

@@ -42,6 +42,7 @@ type Client struct {
 	pool         *pool
 	caFile       string
 	patience     time.Duration
+	etcdPatience time.Duration
 	onRetry      func(error)
 	warn         warner
 	interceptors []connect.Interceptor
@@ -64,6 +65,9 @@ func PlainHTTP() Option { return func(c *Client) { c.plainHTTP = true } }
 
 // WithPatience ends a call that has been unavailable for d, even if its context goes on.
 func WithPatience(d time.Duration) Option { return func(c *Client) { c.patience = d } }
+
+// WithEtcdPatience lets a call wait up to d for an outage of etcd, before WithPatience begins to count.
+func WithEtcdPatience(d time.Duration) Option { return func(c *Client) { c.etcdPatience = d } }
 
 // WithRetryHook calls f with each error that is about to be retried.
 func WithRetryHook(f func(error)) Option { return func(c *Client) { c.onRetry = f } }
@@ -197,7 +201,7 @@ type localError struct{ error }
 // retry runs try until it ends in anything but Unavailable. A stream calls
 // progressed when it has got further, which renews the client's patience.
 func (c *Client) retry(ctx context.Context, try func(progressed func()) error) error {
-	var since time.Time
+	var first, since time.Time
 	backoff := firstBackoff
 	progressed := func() { since, backoff = time.Time{}, firstBackoff }
 	for {
@@ -210,6 +214,8 @@ func (c *Client) retry(ctx context.Context, try func(progressed func()) error) e
 			return err
 		}
 		if since.IsZero() || failure.OnHold { // a hold is no outage
+			first, since = time.Now(), time.Now()
+		} else if failure.EtcdAway && time.Since(first) < c.etcdPatience {
 			since = time.Now()
 		}
 		if c.patience > 0 && time.Since(since) > c.patience {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -120,9 +121,10 @@ func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
 // Snapshot saves the sandbox, which runs on, and returns once storage has acknowledged it.
 // Info.Untried is set in the rare case that it was not restored on trial first.
 func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, error) {
-	o := only(options)
+	o, target := only(options), s.Target()
+	target.Key = cmp.Or(o.Key, target.Key)
 	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
-		&api.TakeSnapshotRequest{Target: s.Target(), Labels: o.Labels, Ttl: duration(o.TTL)})
+		&api.TakeSnapshotRequest{Target: target, Labels: o.Labels, Ttl: duration(o.TTL)})
 	if s.noteLoss(err); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -26,10 +27,13 @@ func (c *Client) Snapshot(id string) *Snapshot { return &Snapshot{ID: id, client
 type Options struct {
 	Labels map[string]string
 	TTL    time.Duration
+	// A call with the same Key returns the same, from any process. That of a fork must be unique in the cluster.
+	Key string
 	// The rest are for sandboxes only.
-	Spec  *api.Spec
-	Host  string
-	Queue time.Duration // how long to wait for room before being refused
+	Grafts []*api.Graft
+	Spec   *api.Spec
+	Host   string
+	Queue  time.Duration // how long to wait for room before being refused
 	// OrFilesOnly has a fork start with the files alone, if the processes cannot be restored.
 	OrFilesOnly bool
 }
@@ -67,7 +71,7 @@ func (s *Snapshot) Fork(ctx context.Context, n int, options ...Options) ([]*Sand
 }
 
 func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*Sandbox, error) {
-	req.Key, req.Spec, req.Labels, req.Host = NewKey(), o.Spec, o.Labels, o.Host
+	req.Key, req.Spec, req.Labels, req.Host, req.Grafts = cmp.Or(o.Key, NewKey()), o.Spec, o.Labels, o.Host, o.Grafts
 	req.Ttl, req.Queue, req.OrFilesOnly = duration(o.TTL), duration(o.Queue), o.OrFilesOnly
 	var res *api.ForkResponse
 	undecided := false
@@ -77,7 +81,7 @@ func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*
 		return err
 	})
 	if err != nil {
-		if undecided {
+		if undecided && o.Key == "" {
 			c.abandon(req.Key)
 		}
 		return nil, err

@@ -147,6 +147,8 @@ configure() {
 		osd_objectstore = bluestore
 		bluestore_block_create = true
 		bluestore_block_size = $((${OSD_GIB:-8} << 30))
+		# Each blob of a write counts as a seek. With blobs of 64 KiB, a disk that claims to rotate takes one pack at a time.
+		bluestore_max_blob_size = 524288
 		osd_memory_target = $((${OSD_MEMORY_MIB:-1024} << 20))
 
 		# A silent daemon stalls S3 for 6-9 s with these, and for about 30 s without.

@@ -90,7 +90,7 @@ bench() {
 	return $failed
 }
 
-(($# >= 3)) || die "usage: $0 MACHINES DIR up|start|stop|wait [ROLE...] | keys OUT | env | ready [IMAGE] | bench PROFILE --seed N [FLAG...]"
+(($# >= 3)) || die "usage: $0 MACHINES DIR up|create|start|stop|wait [ROLE...] | keys OUT | env | ready [IMAGE] | bench PROFILE --seed N [FLAG...]"
 mkdir -p "$2/log"
 dir=$(cd "$2" && pwd -P) keys=${CLUSTER_KEYS:+$(realpath -m "$CLUSTER_KEYS")} verb=$3
 write_layout "$1"
@@ -101,7 +101,7 @@ if [[ -z $keys ]]; then
 	export INSECURE=1
 fi
 case $verb in
-up | start | wait | stop)
+up | create | start | wait | stop)
 	[[ -n $(kinds='[a-z]+' local_members) ]] || die "the list has none of this machine's addresses: $(hostname -I)"
 	(($#)) || set -- "${all_roles[@]}"
 	;;
@@ -112,7 +112,7 @@ up)
 	for_roles create "$@"
 	for_roles wait "$@"
 	;;
-start | wait) for_roles "$verb" "$@" ;;
+create | start | wait) for_roles "$verb" "$@" ;;
 stop) for ((i = $#; i > 0; i--)); do for_role stop "${!i}"; done ;;
 keys) make_keys "${1:?name a directory for the keys}" ;;
 env) client_env ;;

@@ -54,11 +54,13 @@ starts() { [[ $1 =~ ^(create|start|up|replace|run|first-run)$ ]]; }
 
 # The members whose address belongs to this machine, or to this network namespace.
 local_members() {
-	local name mine
+	local name at mine
 	mine=" $(hostname -I) "
-	for name in $(members "$kinds"); do
-		if [[ $(address "$name") == 127.* || $mine == *" $(address "$name") "* ]]; then echo "$name"; fi
-	done
+	while read -r name at _ || [[ -n $name ]]; do
+		[[ $name =~ ^($kinds)[0-9]+$ ]] || continue
+		[[ $at =~ ^[0-9.]+$ ]] || at=$(address "$name") || continue
+		if [[ $at == 127.* || $mine == *" $at "* ]]; then echo "$name"; fi
+	done <"$dir/layout"
 }
 
 # A pid file may outlive its process, so the process must also be working in $dir.

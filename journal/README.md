@@ -5,7 +5,7 @@ the choice, and the wrong guesses. An entry is not brought up to date when the c
 Most early figures come from a machine that was shared and very busy, and say so. The prototypes are in commit e86b9c4.
 
 **Start here**
-- [The baseline](baseline.md)
+- [The baseline](runs/baseline.md)
 - [The runtime: native processes](runtime.md)
 - [Engines: Ceph behind plain S3, and etcd](engines.md)
 - [How the benchmark knows the right answer, and what it counts](benchmark.md)
@@ -56,16 +56,16 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [Egress through a relay, with no device and no rule on the host](egress.md)
 - [A `/dev` on the disk, a tmpfs for older glibc, and ids above 65,535](dev-and-ids.md)
 - [An eth0 that leads nowhere](eth0.md)
-- [Attack review](attack-review.md)
-- [An independent check on sixteen machines, with the pager and rule 9](independent-check-2.md)
-- [One host before the pager: every gate](performance-before-the-pager.md)
-- [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
-- [The pager and the policy at full size: slower](first-full-size-run.md)
+- [Attack review](runs/attack-review.md)
+- [An independent check on sixteen machines, with the pager and rule 9](runs/independent-check-2.md)
+- [One host before the pager: every gate](runs/performance-before-the-pager.md)
+- [A third independent check: deltas, reused disks and lazy pauses](runs/independent-check-3.md)
+- [The pager and the policy at full size: slower](runs/first-full-size-run.md)
 - [A full host again: why they were slower](full-host-again.md)
 - [A rig for the full host](host-rig.md)
 - [Paper hosts: what they need from the host](paper-hosts.md)
-- [A second attack review: the pager, the stubs and the network device](attack-review-2.md)
-- [A third attack review: builds, ports, reused disks, `/dev` and deltas](attack-review-3.md)
+- [A second attack review: the pager, the stubs and the network device](runs/attack-review-2.md)
+- [A third attack review: builds, ports, reused disks, `/dev` and deltas](runs/attack-review-3.md)
 
 **The protocol**
 - [Committing to etcd](commit-protocol.md)
@@ -79,9 +79,11 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [A host's three processes, and what a crash of one costs](host-processes.md)
 - [The path of a fork, and of a call](fork-path.md)
 - [Collection and compaction](collection-and-compaction.md)
-- [The soak, and what a second reader found](soak-and-review.md)
+- [The soak, and what a second reader found](runs/soak-and-review.md)
 - [What flaky tests were hiding](flaky-tests.md)
 - [Riding out etcd](riding-out-etcd.md); [files after a crash](salvage-after-a-crash.md); [a pause with a deadline](pause-with-a-deadline.md); [a gateway that hangs](hung-gateway.md)
+- [Periodic saves](periodic-saves.md)
+- [A silent storage node](silent-storage-node.md)
 
 **Speed and scale**
 - [The gates on time, one by one](latency.md)
@@ -99,8 +101,19 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [A restore's plan](restore-plans.md); [overlapping waits](overlapping-waits.md); [warm branches](warm-branches.md)
 - [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md) (taken out); [cloned files](cloned-files.md) (not in the tree)
 - [One record for a group](group-records.md)
+- [A cold resume, wait by wait](cold-resume.md)
+- [Buffers in huge pages](huge-buffers.md)
+- [Many calls on one connection](mux.md)
+- [The pause and the resume of a full host](preemption-of-a-full-host.md)
+- [Keeping a full host short of its hard limit](short-of-the-limit.md)
+- [Fewer trips to etcd for a host's wave](waves.md)
 
 **Adoption**
+- [Docker's Engine API](docker-api.md)
+- [Grafts](grafts.md)
+- [The image and the chart](kubernetes.md)
+- [Services that outlive a pause](services.md)
+- [The SDK for a trainer](trainer-sdk.md)
 - [Linux 6.12, and testing on a stock distribution](stock-machines.md)
 - [Keys that can be operated](keys.md)
 - [An E2B layer with no state and no agent](e2b-layer.md)
@@ -117,15 +130,10 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [What E2B's protocol cannot carry](e2b-refusals.md); [handles and warnings](handles-and-warnings.md); [no keys in the clear](no-keys-in-the-clear.md)
 - [Unread input](unread-input.md); [a stop ends a call](a-stop-ends-a-call.md); [state that the kernel hides](state-the-kernel-hides.md)
 - [A cluster's level](cluster-level.md), and [the saves of earlier builds](earlier-saves.md)
-- [CI in lanes](ci-lanes.md); [an independent check of these cures](check-of-the-cures.md)
-- [Programs' own timers](own-timers.md); [a check of the changes after those](check-of-the-growth.md)
+- [CI in lanes](ci-lanes.md); [an independent check of these cures](runs/check-of-the-cures.md)
+- [Programs' own timers](own-timers.md); [a check of the changes after those](runs/check-of-the-growth.md)
 
-**Runs**
-- [The promises and the fault tests](promise-runs.md), and [what broke each promise at 20b9ba7](promises-at-20b9ba7.md)
-- [The main job](main-job-runs.md); [real projects](bench-real.md); [beside offenders](neighbour-runs.md)
-
-## Bugs
-Each `bug-*.md` is one bug: its ids, how it showed, its cause, its fix, its test, what the fix cost, and who tried to break it how. Unlike the
-entries above, these are kept up to date. The open ones are listed in [docs/known-issues.md](../docs/known-issues.md). To find one by its id:
-
-    grep -lw MEM-1 journal/bug-*.md
+**Records**
+- [runs/](runs/README.md): measurements, reviews and checks of the promises
+- [bugs/](bugs/README.md): one file for each bug
+- [Changes in detail, up to 267fad7f](changes-in-detail.md)

@@ -13,8 +13,8 @@ We make the call again, or finish it. A refusal cannot help, for two reasons. Th
 | KN-33 | The size of the room for control messages | The kernel has overwritten it by the time the thread stops |
 | KN-33 | The timer of `VTIME` | It runs only once a call has its first byte, so the rest could wait for ever |
 | KN-33 | A reading of the clock under a handler that waits in the vDSO | It lies in registers that differ with each build of the kernel |
-| KN-33 | What is left of a socket's timeout | No call takes it. A wait in `ppoll` stands in for a lone thread that receives. With threads that broke cancellation, and for a send it turned successes into `EAGAIN`: [both were tried](bug-calls-after-restore.md). The timeout is late, and never early |
-| CK-4 | The clean-ups of a thread that is cancelled while our stub finishes its transfer, under `-fexceptions` | The unwinder finds tables only for loaded files, and a stub is none. Without the stub the transfer would end short in every program with threads. It has no marked test |
+| KN-33 | What is left of a socket's timeout | No call takes it. A wait in `ppoll` stands in for a lone thread that receives. With threads that broke cancellation, and for a send it turned successes into `EAGAIN`: [both were tried](bugs/calls-after-restore.md). The timeout is late, and never early |
+| CK-4 | The clean-ups of a thread that is cancelled while our stub finishes its transfer, under `-fexceptions` | The unwinder finds tables only for loaded files, and a stub is none. Without the stub the transfer would end short in every program with threads. |
 | KN-33 | That `SIGSTOP` and `SIGCONT` end a lone thread's receive that has a timeout | It waits out its time in our `ppoll`. We stopped and continued each call that can wait for a socket: `poll`, `ppoll`, `select` and `pselect` go on, and only `recv` and `epoll_wait` give `EINTR`. The first has the socket's whole timeout, which frequent stops would put off for ever. The second takes one of the program's descriptors, and leaks it if a handler jumps out |
 
 ## What a second stub ended

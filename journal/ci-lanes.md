@@ -41,7 +41,7 @@ That is one run; `make quick` and `make test` then passed too. The thinnest marg
 |---|---|
 | 3f748578 (a trial merge) | **Failed** as it compiled: the tests of `fds` had not followed a move. |
 | 408ec1ab | Stopped after ten minutes, at a load of 570. |
-| 2c9ba6be | **Failed** in five lanes, in 29 min 24 s: [offloads' disk](compressed-offloads.md#taken-out), [queued trials](overlapping-waits.md), [restores on Debian's 7.3](restore-plans.md#not-every-write-is-a-chore), [the race detector](flaky-tests.md) and [HO-7](bug-offload-multiplies-workers.md). |
+| 2c9ba6be | **Failed** in five lanes, in 29 min 24 s: [offloads' disk](compressed-offloads.md#taken-out), [queued trials](overlapping-waits.md), [restores on Debian's 7.3](restore-plans.md#not-every-write-is-a-chore), [the race detector](flaky-tests.md) and [HO-7](bugs/offload-multiplies-workers.md). |
 | 267fad7f | Passed in 26 min 25 s, which is over the bar of 25. |
 
 `stock` has grown from 7 minutes to 10.5 on its eight cores, which is most of the difference. Its `doctor` alone takes three. One guest that was started beside a running CI, on no cores of its own, could not even start that cluster.

@@ -21,3 +21,24 @@ It is not merged, for these reasons:
 - It works only where the host's directory is XFS, and every rig of ours is ext4. An XFS image of our own would put all sandboxes' disks in one file, where one lost write ends them all.
 - No fault test, full disk or real program has been run on XFS.
 - The original is still fetched whole, a capture still reads the whole clone, and a clone shares no page cache.
+
+## Why it stays out
+It would count only if a host got it by default, and the default is whatever file system the host's directory is on. We looked again for a way on ext4, on paper:
+
+| Way | Why not |
+|---|---|
+| An XFS image of our own under all sandboxes' images | Every block would pass two loop devices, and a full disk would show only as a lost write, which shuts XFS down and ends every sandbox. Today the host sees its free blocks, and a lost write ends one. Reserving the image beforehand takes the room that pauses and the cache share. |
+| An XFS image for each family | That bounds the loss, but upper layers come from a pool, made before their family is known. A fork would again make its own: 3.3 ms, and a `mkfs` for the first. |
+| A snapshot of device-mapper under the file's blocks | The kernel that the main job runs on has no device-mapper. |
+| Punch out the unchanged blocks between calls, and fill them in at the next `open` | It moves `ctime` and `st_blocks`. A writer of the main job opens the file again about three times, so one write becomes three fills. |
+| Write back only the pages that are dirty since the copy | The others have no blocks yet. Dropping them reads zeros. |
+
+So 8 MiB of a rollout's 71 stay. The copy is no longer [read back by a pause](preemption-of-a-full-host.md), unless it has been written since it was last in memory.
+
+## Why the gate of 3 MiB cannot be met safely
+The unfetched part of an ordinary ext4 file must be filled in by one of our processes when it is touched. There are two places for that.
+- **Above ext4,** the kernel does not report every touch through an overlay (the first table), and a missed one reads zeros. That breaks rule 6.
+- **Beneath ext4,** our process would serve the whole image, and so all write-back. Under cgroup v1 a process at its memory limit waits for write-back, and it hung three times of three.
+  It would have to run outside every limit, which a host in a container cannot arrange, and the main job's 16 GiB cover the host's own processes. A store that is away would also turn into I/O errors or a full queue, for the sandbox's other files too.
+
+Pre-content events for `mmap` and `ftruncate` through overlayfs would open the first way.

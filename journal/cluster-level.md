@@ -1,7 +1,7 @@
 # The cluster's level
 
 ## The problem
-Formats had versions, and nothing used them but a refusal after the claim ([TO-3](bug-upgrade-loses-processes.md)). A change that kept its version was worse. Comparing this tree with 4cffd5c6 found three:
+Formats had versions, and nothing used them but a refusal after the claim ([TO-3](bugs/upgrade-loses-processes.md)). A change that kept its version was worse. Comparing this tree with 4cffd5c6 found three:
 
 | Written since 4cffd5c6 | What 4cffd5c6 makes of it | Now |
 |---|---|---|

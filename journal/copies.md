@@ -31,7 +31,7 @@ Beneath the destination any other link is replaced, as by `docker cp`. On the wa
 The Harbor provider follows every link outside `/tests`, as before: an agent that could make an upload fail would escape its score.
 
 ## Times
-An [earlier fix](bug-artifacts-lose-their-times.md) gave four new wrong rewards. Three go with the design: directories have their times, no command line has the names, and no program of the sandbox runs.
+An [earlier fix](bugs/artifacts-lose-their-times.md) gave four new wrong rewards. Three go with the design: directories have their times, no command line has the names, and no program of the sandbox runs.
 The fourth is Docker's too. Harbor builds a separate verifier's image after the agent has run, so a source file with its true time looks older than the program in that image.
 - Giving every file the time of its upload, in order, loses true times, and the order between two uploads.
 - Moving all times forward puts some in the future, where `make` never settles.

@@ -44,7 +44,7 @@ Single runs on two hosts of a loaded machine, so only the bytes mean much.
 | | Before | Both |
 |---|---|---|
 | Read in the storm of `breadth --tasks 10`, at 30 ms | 18.9 MB | 18.9 MB; with no delay 19.0 |
-| Fetched to write 4 KiB into 1 GiB (`chain`) | 669 MiB, as [measured earlier](performance-before-the-pager.md) with no delay | 681 MiB at 30 ms. The gate was missed already, as the whole file is copied up. |
+| Fetched to write 4 KiB into 1 GiB (`chain`) | 669 MiB, as [measured earlier](runs/performance-before-the-pager.md) with no delay | 681 MiB at 30 ms. The gate was missed already, as the whole file is copied up. |
 
 ## Wrong guesses
 - **That four misses make a run.** One `cat` of a file five directories deep then fetched a pack. It is eight.

@@ -23,3 +23,27 @@ price of comparing listings: envd reports a third event for each new file, proba
 **Wrong guesses.** We expected a descriptor in flight on a socket to make a pause fail, and used it to test that a
 failed save is not "already paused". The pause succeeded; the test now uses a traced process. We expected every `tar`
 to read a gzipped archive; BusyBox's did not, so the gateway decompresses.
+
+## E2B's own tests
+
+E2B's own tests were run from outside this repository on 2027-01-04, from e2b-dev/E2B at b8029973a (SDKs 2.45), against
+`forkyard up --hosts 2` shortly before 9156e06, and not since. Their suites include unit tests that reach no server.
+
+| Suite | Passed | Failed | |
+|---|---|---|---|
+| Python: `sandbox_sync`, `api_sync`, `sandbox_async`, `api_async`, `shared/git` | 341 | 8 | 97.7% |
+| JavaScript: `tests/sandbox`, `tests/api` | 255 | 3 | 98.8% |
+
+| Failed | Python | JavaScript | Why |
+|---|---|---|---|
+| `pause_filesystem_only`, `auto_pause_filesystem_only_reboots` | 4 | 2 | Not supported. |
+| `watch_iterated`, `watch_recursive_directory_changes` (sync) | 2 | | They expect three events for a new file. We report two. |
+| `connect_sets_stable_host_routing_headers`, `file URLs use direct sandbox host` | 2 | 1 | They expect E2B's own address, which `E2B_SANDBOX_URL` replaces. |
+
+Left out, as they need the internet or wildcard TLS: the `host`, `internet_access` and `network` files, waking on an
+HTTP request, and JavaScript's "pause and resume a sandbox with http server". Also left out are five JavaScript files
+that talk only to a mock of E2B's address (`abortSignal`, `egressProxy`, `iam`, `lifecycleRequest`, `networkTransform`).
+
+Of the Python template tests, `test_build`, `test_background_build`, `test_exists` and `methods/` were run with their
+Ubuntu image replaced by our base image on a local registry: 17 of 21 passed. Three failed on that very replacement, and
+one expects E2B's wording for an unknown user. The other template tests were not run.

@@ -4,10 +4,10 @@
 
 | Bug | What the protocol drops |
 |---|---|
-| [TK-13](bug-e2b-fork-after-loss.md) | The generation: a fork carries only an id |
-| [CL-13](bug-harbor-through-e2b.md), [CL-14](bug-e2b-arg.md) | A task's compose file; whether a variable was an `ARG` |
-| CL-13, [UK-14](bug-own-timeouts-through-e2b.md), [GK-1](bug-e2b-hold-of-a-minute.md) | That the framework's own time limit has passed |
-| [UK-1](bug-separate-verifier-through-e2b.md) | That an exception was our fault |
+| [TK-13](bugs/e2b-fork-after-loss.md) | The generation: a fork carries only an id |
+| [CL-13](bugs/harbor-through-e2b.md), [CL-14](bugs/e2b-arg.md) | A task's compose file; whether a variable was an `ARG` |
+| CL-13, [UK-14](bugs/own-timeouts-through-e2b.md), [GK-1](bugs/e2b-hold-of-a-minute.md) | That the framework's own time limit has passed |
+| [UK-1](bugs/separate-verifier-through-e2b.md) | That an exception was our fault |
 
 The documents warned of them, but the defaults scored them. A `size` in the metadata was dropped too: slime's `xl` got 2 GiB.
 

@@ -1,6 +1,6 @@
 # Rewards that placement decided, and excuses that a sandbox could earn
 
-An [independent check](independent-check-2.md) left three ways in which a score did not follow from the program alone (its findings b and e).
+An [independent check](runs/independent-check-2.md) left three ways in which a score did not follow from the program alone (its findings b and e).
 We chose among the options by what each gets wrong. Only the last part was measured.
 
 ## A host that is smaller than a sandbox's limit

@@ -2,7 +2,7 @@
 
 **Ids:** WO-1, GO-3, UO-6, YO-4, ZO-2, ZO-3, ZO-4, ZO-5, and the drained sandbox that was deleted at the end of its time.
 
-**The problem.** Eight bugs were open, and five of them had come with fixes of the others ([store](bug-store-outage-uses-up-lives.md), [etcd](bug-outage-uses-up-lives.md), [quota](bug-refused-renewals-use-up-lives.md)).
+**The problem.** Eight bugs were open, and five of them had come with fixes of the others ([store](bugs/store-outage-uses-up-lives.md), [etcd](bugs/outage-uses-up-lives.md), [quota](bugs/refused-renewals-use-up-lives.md)).
 
 **The cause.** A janitor destroyed a sandbox on a guess that its owner could have renewed it, and the janitor is the one role that sees no owner. It stood its own health in for theirs: its probe of the store, its view of hosts.
 Where that was too hopeful a sandbox was lost (WO-1, GO-3), and where it was too cautious nothing expired (YO-4, ZO-5). And we kept owners waiting ourselves, since a renewal took the lock that a save holds (ZO-2, ZO-4).

@@ -136,7 +136,7 @@ showed it in one try of two. Batches are now cut between chunks (9213c0a), and f
 volatile, so that did nothing, and the kernel's own write-back could fall between the two measures. That it did so is inferred. The test now waits until the file has been written back; what it requires is unchanged.
 
 ## The soak counted remembered keys as a leak
-Since [late repeats](bug-late-repeats.md) were fixed, etcd keeps the key of a call for 15 minutes, and `TestEverythingIsGivenBack` waits for three. It now allows those keys, as it does a fork's, if each has its entry
+Since [late repeats](bugs/late-repeats.md) were fixed, etcd keeps the key of a call for 15 minutes, and `TestEverythingIsGivenBack` waits for three. It now allows those keys, as it does a fork's, if each has its entry
 in the index of expiries. `TestTheKeyOfACallIsRememberedAndThenForgotten` shows that both go.
 
 ## What a second reader made of the latest changes to tests
@@ -157,7 +157,7 @@ A killed warden dies only when it next gets a processor, and its daemon with it.
 The host is within its term meanwhile, so the answer is true, and the next call was `SandboxLost`. The test now waits for the daemon's death.
 
 A third reader then read those repairs, and all of `room_test.go` since 20b9ba7. The repairs are at least as strict, though no case of `GoWithTheCommandThatTheyAreOn` has `SIGKILL` any more.
-**`TestWritersAreHeldWhileStorageIsSpent` is less strict than it was,** in two ways that are not mended. Its last command may be `Interrupted` for the hold, which [KN-2's fix](bug-background-time.md) reports; the test should require that, and not
+**`TestWritersAreHeldWhileStorageIsSpent` is less strict than it was,** in two ways that are not mended. Its last command may be `Interrupted` for the hold, which [KN-2's fix](bugs/background-time.md) reports; the test should require that, and not
 just allow it. And growth of the disk is not seen while it waits for the write-back, though growth of the file is.
 
 ## Those tests, made strict again
@@ -182,10 +182,10 @@ A fourth reader, who wrote none of this, read these changes and ran nothing.
 ## Four failures of CI on 1994eb5, at a load of 90
 | Test | Cause | What was done |
 |---|---|---|
-| `TestACallThatAFenceCutShort…` | The system's: [a read was interrupted for ever](bug-background-time.md). | The system was fixed. |
+| `TestACallThatAFenceCutShort…` | The system's: [a read was interrupted for ever](bugs/background-time.md). | The system was fixed. |
 | `TestSandbox/SharedMemoryCounts` | A real stall of lazyfs interrupted a command that spans two pauses. The test's window for such stalls left out the time paused; that this was why is inferred. | The window includes it. |
 | `files.keeps_listings` | It took one `getdents` for the whole directory, before any capture, and got about half. Linux ends that call early when a thread is stopped or frozen; that this happened is inferred. | It reads to the end, both times. |
-| `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. The lighter form failed too, by a refusal: that is the open bug [CHK-20](bug-flood-earns-unavailable.md), whose marked test it now is. |
+| `wipe_of_many_mappings`, which is new | It made more mappings than a busy machine converts in a minute. | It was made lighter, and a conversion now gives the gate up only to a freeze that waits. The lighter form failed too, by a refusal: that is the open bug [CHK-20](bugs/flood-earns-unavailable.md), whose marked test it now is. |
 
 `SharedMemoryCounts` failed again on c60b7bf, so that was not the cause, or not all of it. A silence was charged until the host had looked at every sandbox's threads, which on a busy machine can take a second more. It now
 ends with lazyfs's answer. That this was the cause is inferred, and no test forces it. So the test's bar went back too, from half a second of stalls to the 200 ms that it had at 134a32f; its window stays narrower than it was there.
@@ -203,10 +203,10 @@ On a real cluster, with and without 1,021 idle threads, lazyfs was stopped nine 
 
 The same tester compared the plant `any blocked thread passes for an outage` with that of 20b9ba7. It replaces the same return with the same outage, applies once, and passes `go vet`. Its scenario was not run.
 
-**The bar is half a second again** (BZ-1), and the rest of the overcharge has [a fix and a test](bug-short-silence-overcharged.md).
+**The bar is half a second again** (BZ-1), and the rest of the overcharge has [a fix and a test](bugs/short-silence-overcharged.md).
 
 ## `SharedMemoryCounts` again
-It and `LimitCountsAllMemory` failed once more, as `Interrupted` by a silent lazyfs, while the test's own questions had all been answered. The system was wrong: [it blamed lazyfs for its own wait](bug-false-silence.md). The test is unchanged.
+It and `LimitCountsAllMemory` failed once more, as `Interrupted` by a silent lazyfs, while the test's own questions had all been answered. The system was wrong: [it blamed lazyfs for its own wait](bugs/false-silence.md). The test is unchanged.
 
 ## `TestFullHost`
 It failed once, in CI on d840b03, beside a second run of CI. It wrote 16 MiB to a disk whose host has 8, and then expected no damage yet, as if nothing could write those pages back before it asks.
@@ -237,7 +237,7 @@ An independent tester, who wrote none of them, read every line that was changed 
 | `test_futex_wake_op_works_on_offloaded_memory`, `test_a_gateway_that_stops_times_no_command_out`, `bad_store.py`, `busy.c`, `steps.c` | As strict. Code was moved, or cases were added. | Read. |
 | `number_taken_by_a_file`, whose thread now blocks signals (1318a9e6) | As strict. | Without UC-3's fix it failed 3 runs of 3. |
 | `TestAPauseAndAResumeHideNoLoss`, `TestSandboxes/full_disk` | As strict. The first makes two rounds where it made one, and the second's limit has only moved. | Read. |
-| `make promises` lets a read be `Interrupted` (b6360606) | **Less strict** than at 4cffd5c, where any such read broke P56. But that error is [promised](bug-background-time.md). It passes only after a fault, if the next command agrees, and the read is made again and checked. Both verdicts are the host's, so wrong blame for both would pass. | Read. |
+| `make promises` lets a read be `Interrupted` (b6360606) | **Less strict** than at 4cffd5c, where any such read broke P56. But that error is [promised](bugs/background-time.md). It passes only after a fault, if the next command agrees, and the read is made again and checked. Both verdicts are the host's, so wrong blame for both would pass. | Read. |
 
 ## A marked test of TO-3 passed
 In `make known` on 9cf7d7a9, all 16 forks of `test_a_fork_goes_to_a_host_that_can_read_its_snapshot` succeeded. The bug is still there, and the test was wrong. It counted on an eviction to send some fork to the newer host,
@@ -247,25 +247,25 @@ A control shows that the older host does start such a fork. That showed the bug 
 ## Four failures of CI on 9cf7d7a, at a load of 200 to 320
 | Test | Cause | What was done |
 |---|---|---|
-| `TestSandboxes/full_disk` | The system's: [a wake lacked a block](bug-wake-on-a-full-disk.md). | The system was fixed. |
+| `TestSandboxes/full_disk` | The system's: [a wake lacked a block](bugs/wake-on-a-full-disk.md). | The system was fixed. |
 | `number_taken_by_a_file`, which is new | Inferred: the `SIGCHLD` of its own `system()` woke the waiting thread, so that Linux itself made the call again, late enough to meet the file. | That thread blocks signals. |
 | `transfers` and `gathered_transfers` | A thread did not stop within 10 s. One was found stopped just afterwards and one was runnable, so it is inferred that they got no processor. The capture was `Unavailable`, as documented. | Nothing. They can fail on a machine that is ten times overloaded. |
 
 An independent tester checked the change to `number_taken_by_a_file`. With no sandbox, and the waiting thread given a low priority on one processor, that thread met the file in 30 runs of 30, and in none once it blocked signals. The changed test passed 5 runs of 5, and failed all 5 without UC-3's fix.
 
-`SignalsFailNoThreadThatWaitsForAFirstWrite` failed once outside CI, at a load of about 300, for one file of 26. It then passed 40 runs of 40 at a load of 70. That is probably the open part of [KN-6](bug-first-write-interrupted.md),
+`SignalsFailNoThreadThatWaitsForAFirstWrite` failed once outside CI, at a load of about 300, for one file of 26. It then passed 40 runs of 40 at a load of 70. That is probably the open part of [KN-6](bugs/first-write-interrupted.md),
 a waiter that comes before lazyfs has heard of the copy. The test is unchanged, and can fail on such a machine.
 
 ## Two failures of CI on 04bba64
 | Test | Cause | What was done |
 |---|---|---|
-| `TestAnImportThatDoesNotFitIsRefused` | The system's: [open packs were not counted](bug-import-passes-capacity.md). | The system was fixed. The test then passed 20 runs of 20. |
+| `TestAnImportThatDoesNotFitIsRefused` | The system's: [open packs were not counted](bugs/import-passes-capacity.md). | The system was fixed. The test then passed 20 runs of 20. |
 | `TestAStoppingHostSavesOnAFullDisk` | Its first command was `Interrupted`, as the disk did not answer for 1.3 s. Three clusters of Ceph and several large imports shared that disk, so the report is taken to be true. | Nothing. |
 
 ## A failure of `make faults-slow` on 04bba64
 `TestLongPauseOfAStoppingHostWithoutTheStore` failed with `-seed 640635`. The first command after the outage, a `cat` of 0.24 s, gave the right output and was `Interrupted`. The checker allows that only of a command that has itself lost a second.
 
-**The test was wrong.** Its background job waits seven minutes for the store, and the next command [must report that](bug-background-time.md), after a pause too. The test (ce5db6df) is older than that fix (5583878d).
+**The test was wrong.** Its background job waits seven minutes for the store, and the next command [must report that](bugs/background-time.md), after a pause too. The test (ce5db6df) is older than that fix (5583878d).
 It now demands the report of a first command, which is not recorded, and has the checker judge a second (8ef8cec5). Limits, timing, workload before that command, and the checker are unchanged.
 
 An independent tester, who did not write the change, found the system right and **the replacement less strict, and mended it.** It took any reason and any exit code, an `Interrupted` in place of another error, and any claim of lost time, and its call had no time limit.
@@ -276,14 +276,41 @@ All four were faults of the system, and none of those tests has changed.
 
 | Test | How often | Cause |
 |---|---|---|
-| `AJobThatCouldNoticeAFault…/Serving` | About 1 in 150 | [A thread that left the freezer seemed to wait](bug-sleeper-taken-for-busy.md). |
-| `StopsDoNotInterruptCopyUps` | 1 in 250, under load | [A freeze gave up on a fill](bug-capture-during-a-fill.md). |
-| `TestAPauseWaitsForACopyThatMoves/OfAFileCall` | 2 in 27 | [The daemon's signals restarted a copy](bug-file-call-copies-afresh.md). |
-| `AHostBelowTheLimitLosesTheSandbox` | Once | [A result outlived the loss of its sandbox](bug-result-outlives-a-loss.md). |
+| `AJobThatCouldNoticeAFault…/Serving` | About 1 in 150 | [A thread that left the freezer seemed to wait](bugs/sleeper-taken-for-busy.md). |
+| `StopsDoNotInterruptCopyUps` | 1 in 250, under load | [A freeze gave up on a fill](bugs/capture-during-a-fill.md). |
+| `TestAPauseWaitsForACopyThatMoves/OfAFileCall` | 2 in 27 | [The daemon's signals restarted a copy](bugs/file-call-copies-afresh.md). |
+| `AHostBelowTheLimitLosesTheSandbox` | Once | [A result outlived the loss of its sandbox](bugs/result-outlives-a-loss.md). |
 
 ## Two failures of CI on b947dcb8, at a load of 100 to 160
-`CopiesAreDroppedInTime` and `gathered_transfers` failed. Both were [the system's](bug-late-on-a-crowded-machine.md), and are fixed. The tests have not changed.
+`CopiesAreDroppedInTime` and `gathered_transfers` failed. Both were [the system's](bugs/late-on-a-crowded-machine.md), and are fixed. The tests have not changed.
 
 ## The race detector, in a simulation
 `TestHostsSlowDownToWhatTheStoreAllows` died in CI with a `SIGSEGV` inside `timer.maybeRunChan`, and alone with a failed check of ThreadSanitizer. Go 1.26 runs all timers of a `synctest` bubble
 under one context of the race detector, also from two threads at once. The throttle's three simulations now run on one thread, and passed 36 times. Other `synctest` tests have far fewer timers, but could meet it too.
+
+## An etcd that was swapped under a reader
+`TestEmptyEtcdDeletesNothing` failed once under the race detector. Eight tests replaced their etcd by writing a field, which the ledger's goroutine that measures space reads. They now use `kvtest.Swappable`.
+
+## An etcd that lost its port
+`test_a_restore_of_etcd_stops_a_collection` hung once. While its etcd was stopped for the backup, something else took its port, and it exited with "address already in use".
+That etcd and the tests' second gateway now keep their ports bound (`tests/ports.py`).
+
+## An overfull host that is also short of cores
+`TestAnOverfullHostMakesProgress` passed in CI on 96dc3f1b, and failed on 7cb4d36f: 12 calls waited five minutes. **It is not fixed.** That is OF-1.
+The test shares four cores with three other clusters. It takes 57 s alone, took 182 to 273 s beside them, and also fails on ca21a902 with half a core.
+The machine was slower in the run that failed: an emulated guest booted in 67 s, not 29. Earlier runs took 39 to 55 s, so the fast run was the odd one. We do not know why.
+
+Turns are uneven: two sandboxes had not finished their first call while others were on their third. Our first guess, that a refused resume loses its place, was wrong.
+A second reader found that a displaced sandbox's wake goes to the back of the queue, and that its running call does not pass `AdmitCommand` again.
+
+| Try | Result |
+|---|---|
+| d350e1a4: the test is not parallel, so it has its lane's cores | Taken out. The second reader found it less strict, which the rule on fault tests forbids. |
+| 29ce9dd3: a command that is parked midway keeps its place for a few turns | Taken out. In CI 8 calls still timed out. Waits for wakes fell from 5,526 s to 3,384 in all, and waits for commands rose from 3,279 to 5,952. On one core, 26 calls timed out without it and 27 with it (one run each). |
+
+Not tried: giving a returning call a whole turn, and lengthening a turn by the time that it waited for cores.
+
+## The stock guests on a slow machine
+On 29ce9dd3 `TestDoctorFromABusyShell` failed in an emulated guest whose kernel lets only a tracer write code: `doctor`'s own cluster had not started by its deadline. The host was ready, and then its writes to etcd went unanswered.
+Later a host in a guest lost its term, also with etcd unanswered. The suite had passed on 96dc3f1b in 152 s, and had not ended here after 12 minutes.
+The comparison above ran beside it on cores of the same machine, which may have starved the guest. The cause is not shown.

@@ -1,7 +1,7 @@
 # A full host again: why the pager and the policy were slower
 
 ## Problem
-[At full size](first-full-size-run.md) the pager and the policy had taken group wait p99 from 10-20 s to 29-48 s, and nobody knew why. This time we recorded every call,
+[At full size](runs/first-full-size-run.md) the pager and the policy had taken group wait p99 from 10-20 s to 29-48 s, and nobody knew why. This time we recorded every call,
 the governor's samples, each request to the disk with its stack, and a CPU profile. [pager-cost.md](pager-cost.md) and [start-cost.md](start-cost.md) have what was
 taken out of the pager and of a start on the same day. This entry is about the policy, the pause and the resume.
 
@@ -67,7 +67,7 @@ two profiles, in which Ceph took about 190 core-seconds after the resume without
 - **The policy no longer evicts a family in use.** That showed no gain, so it is deleted. The pager still does it as a last resort, when private memory leaves no room.
 - **The long idle are parked only when offloading is not enough**, just before new groups would be refused. No run of `weight` gets there, so that mark is a judgement.
 - **A pause captures a sandbox when it can upload it.** A capture that drags gives up its place after 3 s. That has a price: with 8 of 16 sandboxes stuck in `vfork`, a pause took 19 s
-  where it had taken 10, and 40 without that rule ([review](attack-review-3.md)).
+  where it had taken 10, and 40 without that rule ([review](runs/attack-review-3.md)).
 - **Batches that arrive together are answered together**, once their families' memory and usual files have loaded. That time is in the resume's figure. A batch that has queued, or that comes from a dead host, takes no part.
 - **Three commands for every two cores.**
 - **The pager's large reads and writes take turns at the disk** with the others. We had taken that out after the quarter-size runs, and put it back after two full-size ones.
@@ -83,7 +83,7 @@ private pages (60), half of it decoding a resumed sandbox's own pages again afte
 reclaim made everything slow for 20 s. A third of what is written is copies of the data file.
 
 ## More tasks
-Quarter size at 95cd327, whole runs with no probes, seed 3391745021. 12, 18 and 36 tasks stand for 47, 70 and 140. No rollout failed and no answer was wrong. At 70 tasks the host used to [collapse](performance-before-the-pager.md#against-sandboxes-per-host).
+Quarter size at 95cd327, whole runs with no probes, seed 3391745021. 12, 18 and 36 tasks stand for 47, 70 and 140. No rollout failed and no answer was wrong. At 70 tasks the host used to [collapse](runs/performance-before-the-pager.md#against-sandboxes-per-host).
 
 | Tasks | Group wait p99, s | Correct rollouts a minute | Pause; resume, s |
 |---|---|---|---|

@@ -5,7 +5,7 @@
 the kernel up to 1.5 GB. That leaves 4 to 6 GB of page cache for 47 heaps, repositories and data files, which come to 8.3 GiB. Every task's heap
 is needed all the time, because a write to a scattered page first reads the page beneath it.
 
-The [baseline](baseline.md) collapsed there. Commands evicted each other's pages, so each took longer, so more ran together, and none was idle
+The [baseline](runs/baseline.md) collapsed there. Commands evicted each other's pages, so each took longer, so more ran together, and none was idle
 enough to park.
 
 ## First tried: making the kernel's reclaim bearable

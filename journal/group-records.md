@@ -48,7 +48,7 @@ At depth 200 a fork takes 393 to 404 bytes, where the aim was 400 (one run, with
 The second commit also has placement's list of candidates cached, and other work on saves, witnesses and terms. One run each on four busy cores separates the groups from those:
 alone they took the pause from 81 to 27 s and the resume from 71 to 31, but 268,000 forks from 31 to 33. So the storm's gain is probably placement's; that was not measured alone.
 
-**What is left.** A host still opens, commits, closes and witnesses for every 32 sandboxes that it pauses, and claims and witnesses for each family that it resumes: about 20,000 and 17,000
+**What was left,** for [waves.md](waves.md). A host still opens, commits, closes and witnesses for every 32 sandboxes that it pauses, and claims and witnesses for each family that it resumes: about 20,000 and 17,000
 transactions beside the renewals. Uploads of 128 were not tried: a small upload commits only at its end, so a host of one core would save nothing for half a minute.
 Raising the witness and closing the upload inside the commit would halve the count without that cost. Even an etcd that cost nothing would miss the aims on this rig,
 where the hosts alone need 14 s of five cores for a pause. A destroy by label still writes a tombstone's index entry for each member, and took 30 s for 268,000 on four cores.

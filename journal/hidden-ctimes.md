@@ -1,6 +1,6 @@
 # Hiding the ctime that a copy-up gives: tried, and taken out
 
-**Id.** DSK-12, which stays as a limit of overlayfs. The attempt is 39f2385e, and the next commit takes it out. Earlier tries are in [bug-times-and-attributes.md](bug-times-and-attributes.md).
+**Id.** DSK-12, which stays as a limit of overlayfs. The attempt is 39f2385e, and the next commit takes it out. Earlier tries are in [bug-times-and-attributes.md](bugs/times-and-attributes.md).
 
 ## Problem
 Opening an inherited file for writing makes a new inode, with a new `ctime`. SQLite does that to a database that it only reads, and a restore to a file that is held open.

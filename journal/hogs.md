@@ -1,7 +1,7 @@
 # Hogs give way
 
 ## Problem
-Beside five offenders, neighbours' p99 may at most double. On a shared machine it was 2.1 to 3.6 times ([attack review](attack-review.md#noisy-neighbours)),
+Beside five offenders, neighbours' p99 may at most double. On a shared machine it was 2.1 to 3.6 times ([attack review](runs/attack-review.md#noisy-neighbours)),
 and we hoped that the load was to blame. On an idle machine of 8 cores it was **worse: 4.7 to 6.6 times**. The smoke profile alone keeps those cores busy, so each one that
 an offender takes makes a queue. Ten offenders had the same share as ten rollouts, and the flood's bytes were carried by the daemon and the gateway at theirs.
 

@@ -37,7 +37,7 @@ an attack review held 1,000 MiB of page tables under a limit of 128. `ForksRaise
 
 While the limit is raised, the estimate includes the kernel's memory, and the exact count always includes page tables. What remains is that the copies themselves are
 real memory beyond the limit, which the host's policy offloads like any other. If they are about to outgrow the host, they are dropped at once
-([bug-offload-multiplies-workers.md](bug-offload-multiplies-workers.md)).
+([bug-offload-multiplies-workers.md](bugs/offload-multiplies-workers.md)).
 
 ## What is not exact
 - A program can pass the limit between two looks: by a few milliseconds of allocation, or by up to two seconds if it had been idle and no call is under way.
@@ -45,7 +45,7 @@ real memory beyond the limit, which the host's policy offloads like any other. I
 - Absent pages at the same address in two processes count once, even if they differ. A restore does not know which were shared.
 - The exact count leaves out the kernel's memory, but for page tables. The rest is bounded by the cgroup's limit. Cgroup v1 refuses to lower that below what the group
   holds, so pipe buffers that were filled in the moment after copies were freed stay until they are closed.
-- A sandbox that is near its limit at a capture, an offload or a restore may pass it by what we took, and 1 MiB ([why](bug-capture-unshares-workers.md)).
-- The exact count allows 96 KiB for each process, for what we take in it ([why](bug-counted-our-pages.md)).
-- A restore raises the limit by what it could not share again, for as long as other processes than the largest hold that much ([why](bug-restore-unshares-workers.md)).
-- A sandbox under a debugger cannot be stopped. It is counted as it runs, and may pass its limit by 16 MiB, by what it has moved, and by the pager's copies ([why](bug-memory-limit-not-kept.md)).
+- A sandbox that is near its limit at a capture, an offload or a restore may pass it by what we took, and 1 MiB ([why](bugs/capture-unshares-workers.md)).
+- The exact count allows 96 KiB for each process, for what we take in it ([why](bugs/counted-our-pages.md)).
+- A restore raises the limit by what it could not share again, for as long as other processes than the largest hold that much ([why](bugs/restore-unshares-workers.md)).
+- A sandbox under a debugger cannot be stopped. It is counted as it runs, and may pass its limit by 16 MiB, by what it has moved, and by the pager's copies ([why](bugs/memory-limit-not-kept.md)).

@@ -1,7 +1,7 @@
 # What the pager costs, and what was taken out of it
 
 ## Problem
-With the pager, [every probe got slower](first-full-size-run.md), and a full host is short of cores after the resume. We ran each of the benchmark's probes
+With the pager, [every probe got slower](runs/first-full-size-run.md), and a full host is short of cores after the resume. We ran each of the benchmark's probes
 alone under `perf`, traced every read of a cold resume, and profiled the job at a quarter of its size.
 
 ## Three mistakes

@@ -14,6 +14,13 @@
 - Most tests of commands and limits need a whole sandbox, and so stayed in `sandbox`. They reach inside through `for_tests.go` in each part.
 - A test that counted the limiter's own kills was first given the count that has the kernel's too. It failed, as its program finds its limit by being killed.
 
+## The second cut
+That left 177 methods, as most of what had moved was the table's. Twelve parts then took their fields and methods with them, and left 58:
+`Disks`, `Resources`, `Scratch`, `launcher`, `captures`, `parking`, `trials`, `watchdog`, `hints`, `jobs`, `clock` and `reading`.
+
+They are types of the same package, and all but `clock` point back to their sandbox. Packages would each have needed the gate, the stage, the run and
+the runtime through an interface, for a few hundred lines each. The parts are named fields and are not embedded, or their methods would still be the sandbox's.
+The move was made by a program on `go/types`, so that no call could change its meaning. `Sandbox.mu` still guards some of their fields.
+
 ## Left
-`Sandbox` still has 177 methods, where the aim is 60: most of what moved was the table's. The next parts are the meter (`meter`, `look`, `agenda`, `blame`), the disk (`disk`, `room`, `idmap`),
-scratch and working sets (`compact`, `workingset`), the watchdog with the gate, and trials.
+`Host` and `process.Sandbox` have over 60 methods.

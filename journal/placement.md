@@ -35,7 +35,7 @@ decoded nodes. The gateway now reads once, and a host that has none of the packs
 
 ## At 400 real hosts
 With 64, preparing a task took 30 s at p99, where it had taken 48. But the group wait at p99 went from 3.94 s to 7.31 s in that run, which had other
-changes too. We cannot rule this one out as the cause. [docs/scale.md](../docs/scale.md) has both runs.
+changes too. We cannot rule this one out as the cause. [breadth-runs.md](runs/breadth-runs.md) has both runs.
 
 ## By speed, and by asking
 **The tail of the group wait was a few slow machines.** In a run at 40 hosts the median group took 0.42 s on one machine and 1.51 s on another of

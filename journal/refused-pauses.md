@@ -19,7 +19,7 @@ The rank lies in the high bits of the stored mode, so other trees keep their byt
 Two things needed care. An overlay goes on listing the names that a directory had when the listing began, so the next name is the first that still exists.
 And `/` and `/usr` are normally cut into three layers, which an overlay lists one after another; a tree with ranks there is shown whole.
 
-**Every other directory still changed its order at a fork,** until [all were given ranks](bug-listing-order.md), which has replaced the above. Two tries at an order that needs no storing, on Linux 7.3:
+**Every other directory still changed its order at a fork,** until [all were given ranks](bugs/listing-order.md), which has replaced the above. Two tries at an order that needs no storing, on Linux 7.3:
 1. **Give every upper layer one hash seed, and have lazyfs list by that hash.** Two file systems with one seed did agree (`d a b c`). But an overlay lists its layers one after another. With four more files it gave
    `d a b c e g f h`, where the next fork would give `d e a g f h b c`.
 2. **Make the upper layer without `dir_index`, so that the order is that of creation**, which inode numbers would tell. A new name takes the place of a deleted one: `q w e r`, less `w`, and then `t`, gave `q t e r`.

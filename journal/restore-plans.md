@@ -7,7 +7,7 @@ Timing each stage of `BenchmarkStart/browser` on four busy cores showed otherwis
 | Stage, ms | Before | After |
 |---|---|---|
 | Decode and plan | 12 | 1 |
-| Find and fill the [templates](bug-restore-unshares-workers.md) | 364 | 1 |
+| Find and fill the [templates](bugs/restore-unshares-workers.md) | 364 | 1 |
 | Clone the tree | 107 | 14 |
 | Map and fill memory | 205 | 44 |
 | Descriptors and threads; credentials and registers | 38; 32 | 17; 12 |

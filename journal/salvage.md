@@ -13,7 +13,7 @@ the last resort, which kills the processes and saves the files, used the same ca
 | Inherited hard links, once one of them has been written | the same memory |
 | Pages of a huge inherited directory that new names touch | the same memory |
 
-A sixth, a disk on which ext4 has dropped writes, is [DSK-9](bug-full-disk-loses-writes.md).
+A sixth, a disk on which ext4 has dropped writes, is [DSK-9](bugs/full-disk-loses-writes.md).
 
 **Options.**
 

@@ -56,7 +56,7 @@ member. So a slow try had every member asked for something that needs no leader,
 with and without. In the worst real case every host stopped answering, 15 s after another member had come back, so we now suppose that etcd itself had no quorum. Its logs were not kept.
 
 ## Reads that waited for a dead machine
-A later [check](independent-check-2.md) saw reads wait one or two minutes while the store served others. A try was given four times the slowest recent answer, up to 30 s, times its size in MiB;
+A later [check](runs/independent-check-2.md) saw reads wait one or two minutes while the store served others. A try was given four times the slowest recent answer, up to 30 s, times its size in MiB;
 a second try had to be paid for with hedges, which an outage uses up; and two that were both lost left no room for a third. The connections to a dead machine also stayed idle in the pool for a minute, for further
 tries to pick. On a fake clock, a read of 4 MiB whose first two tries are lost failed after 120 s.
 

@@ -1,7 +1,7 @@
 # Every program gets its stubs as it starts
 
 **Ids.** KN-6 with BL-8, KN-18, KN-15, and the parts of KN-19 and KN-22 that concern ordinary programs. It builds on [stubs.md](stubs.md), and overturns "Why the rest stays" in
-[bug-inode-numbers.md](bug-inode-numbers.md). [What is left](#what-is-left) gives an ending to the rows that it touches.
+[bug-inode-numbers.md](bugs/inode-numbers.md). [What is left](#what-is-left) gives an ending to the rows that it touches.
 
 ## Problem
 Stubs came with a process's first capture. So a process that began after a fork saw other numbers than its elders, and nothing could repeat a call for it.
@@ -14,7 +14,7 @@ The list of known issues made that look exotic. Packaged programs showed that it
 | `fakeroot`, `tar -g`, `find -inum`, `ftok` | Owner 0 for 7; every file dumped again; no such file; no such queue |
 
 A thread that waits for another's copy-up sleeps in `mutex_lock_interruptible`, which gives `EINTR` even under `SA_RESTART`. It asks nothing of lazyfs, so the host cannot hear of it.
-Four fixes had each narrowed that window ([bug-first-write-interrupted.md](bug-first-write-interrupted.md)).
+Four fixes had each narrowed that window ([bug-first-write-interrupted.md](bugs/first-write-interrupted.md)).
 
 ## Options
 | | Cures | Why not |
@@ -37,7 +37,7 @@ A program makes that call once its libraries are mapped, with one thread and no 
   That takes up to 208 bytes of stack below the red zone, which the first edition never did. Go's linker leaves a system call more than that.
 - **Old processes.** A search finds the old sites exactly as before, and lists the new ones apart. A site is known by the magic of the page that it leads to, so one process can hold both editions.
 - **The jump follows an `open` or a `wait4`,** so a thread blocks where a debugger and `pthread_cancel` can unwind it. musl and glibc 2.41 make such calls in one function that has no room for a jump, and
-  [must not be left](bug-cancel-in-a-stub.md). There one dead store is changed to leave the call's number on the stack, and the jump follows the `call` of that function.
+  [must not be left](bugs/cancel-in-a-stub.md). There one dead store is changed to leave the call's number on the stack, and the jump follows the `call` of that function.
 - **The loader is left out** if it has loaded a library, as it has noted that library's real numbers.
 - **The shield stays.** Under `SA_RESTART` the kernel restarts a long copy for ever, and no stub runs. So does `answered.go`, for level 1 and for libraries that are loaded later.
 - **A file's number may be taken.** A full inode table makes ext4 give a new file the number of an inherited one, and only the high bits told the two apart. Such a file is shown with bit 32 set.
@@ -80,7 +80,7 @@ The twelve changes, a cancellation and GNU `time` were also run by hand on glibc
 ## What is left
 **Constant numbers made a wrong answer of their own,** which an independent tester found with no fork. `find -fstype overlay` matches nothing, and `-printf %F` says `unknown`, as the device is not in `mountinfo`.
 `lsof` and `fuser` miss a process that only maps a file, and `lsof` drops the letter of a lock. On 4cffd5c6 that hit only processes from before a fork.
-The stub after `open` now [translates that text](bug-fdinfo-numbers.md).
+The stub after `open` now [translates that text](bugs/fdinfo-numbers.md).
 
 The same tester found that a backtrace taken inside a redirected call, by gdb or a profiler's signal, ends there: stubs have no unwinding tables. That used to need a capture.
 
@@ -88,7 +88,7 @@ We know of no packaged program that meets the other rows. Each keeps its marked 
 
 | Id | What | Ending, and why |
 |---|---|---|
-| KN-32, KN-15, KN-22 | Code with no stubs sees the kernel's numbers, can get `EINTR` from a first write or an answered call, and `EFAULT` from a priority futex | No cure for generated code: the call must be caught as it is made, which ptrace does in 101 us and seccomp with `EINTR` ([bug-generated-code.md](bug-generated-code.md)). A library that is loaded later could have them, through a stub in the loader's `mmap`; then `import torch` would read all its code first. **This difference now needs no fork.** |
+| KN-32, KN-15, KN-22 | Code with no stubs sees the kernel's numbers, can get `EINTR` from a first write or an answered call, and `EFAULT` from a priority futex | No cure for generated code: the call must be caught as it is made, which ptrace does in 101 us and seccomp with `EINTR` ([bug-generated-code.md](bugs/generated-code.md)). A library that is loaded later could have them, through a stub in the loader's `mmap`; then `import torch` would read all its code first. **This difference now needs no fork.** |
 | KN-19 | `RUSAGE_THREAD`, the clocks of over thirty threads, absolute CPU timers, and a limit on CPU that is set later | No cure: the kernel cannot set a CPU time, and fires timers and limits by its own. Only answers can be corrected, in tables of a bounded size. |
 | KN-21 | `/proc/PID/mem` and core files lack absent pages | No cure: those faults may not wait for a userfaultfd. Bringing in all memory of a process that may dump core would help only if it had set its limit before the fork, and would make every such fork wait for all its pages. |
 | KN-16, UC-2 | A mapping through an older descriptor shows the old bytes | No cure: that is overlayfs, as under Docker. We renew the descriptors that we can reach. One in flight or in a traced process cannot be reached, and overlayfs says nothing when a copy ends. |
@@ -97,7 +97,19 @@ We know of no packaged program that meets the other rows. Each keeps its marked 
 | GM-1, GM-2 | A capture fails behind a fill of over 10 s | An explicit error, and the sandbox runs on. |
 
 ## Kernels that let only a tracer write code
-**STK-1, open.** The detour is written through `/proc/PID/mem` with no ptrace, which `proc_mem.force_override=ptrace` forbids. We took that for a rare setting. But the 7.3.11 kernel of `make stock`, which is Debian's,
-is built with `CONFIG_PROC_MEM_FORCE_PTRACE`; its 6.12 is not. A [restore](restore-plans.md#not-every-write-is-a-chore) met `EIO` there for such a write.
-That programs there lack their stubs follows from the code, and has not been observed: `make stock` does not ask, and neither does `doctor`. There is no marked test.
-To try: a short ptrace on those kernels, at 2.5 ms an `exec`, or a host that refuses to start and names the setting.
+**STK-1, fixed.** The detour was written through `/proc/PID/mem` with no ptrace, which `proc_mem.force_override=ptrace` forbids. We took that for a rare setting. But Debian's 7.3.11
+is built with `CONFIG_PROC_MEM_FORCE_PTRACE`; its 6.12 is not. There `TestProgramsGetStubsAsTheyStart`, in test/stock, saw device 242 for 2814.
+
+| Option | |
+|---|---|
+| Refuse such kernels | Debian's own would need a reboot. Chosen only for `never`, where no restore works either. |
+| Stop the program with ptrace | 2.5 ms, and it does nothing under a debugger |
+| **Attach without stopping it** | The kernel asks only that the writer be the tracer. The program waits for our answer anyway, and the end of the tracing thread frees it. |
+
+A probe on the daemon's own memory chooses the way. On such a kernel each of the two notices takes the sandbox's gate, so that no capture or debugger finds the program traced by us.
+The gate comes before the plan: a start that waited for a turn behind one that waits at the gate would never give way to a stop. So a sandbox's programs start one at a time there, which `doctor` says.
+A program under `strace` or gdb has a tracer already. That one is stopped, and made to open the file and write. This fails if it is traced too, or has no `/proc`; such a program joins KN-32.
+
+A restore follows lists of robust locks on its tracer's thread there, as they may lead through `PROT_NONE`. That has no test.
+Captures and offloads read pages on other threads too, so there a written page that was `PROT_NONE` failed them with `EIO`. Such a batch is now read again by the tracer. `make stock` has its test, which was seen to fail.
+The refusal was seen by hand, with `BOOT=proc_mem.force_override=never test/stock/guest.sh`. `TestSandbox`, the tests of debuggers and freezes, and `TestStubsAtAStart` (eight times, under the race detector) passed with the probe forced to fail.

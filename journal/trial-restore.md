@@ -17,7 +17,7 @@ nothing ties them to what a capture checks. So each capture is now restored once
   a damaged disk, a kill from outside, a step that does not depend on the state, a jail that does not start, or a shortage of something that sandboxes share.
   Then the capture is `Uncapturable`. After any other, or 15 s with no progress, it goes ahead as `host_fault`, and the trial is killed and not waited for.
 - **Locks.** Each jail has its own inodes, but for those of eventfds and the like, and a lock on one of those refuses the capture earlier
-  ([KN-12](bug-locks-on-shared-inodes.md)). A lock that is busy never counts against the state.
+  ([KN-12](bugs/locks-on-shared-inodes.md)). A lock that is busy never counts against the state.
 
 ## Room is kept
 At first a capture with no room went ahead untried, and only a metric showed it. A host is fullest at a preemption, which is when an unrestorable save costs most: at 90% there was room for no trial at all,
@@ -39,7 +39,7 @@ sandbox's own disk alone; and a state that makes a restore hang, or fail in a wa
 It says `Incompatible` at once, which no client retries. That now covers a restore that fills its own disk or passes its own memory limit, and failures that are
 not a system call's. `resume` with `or_files_only` then starts the sandbox with no processes, in a new generation and with a warning. After a failed wake it
 has the files of the park. Nothing is saved for that, so the last acknowledged state stays as it was; and a sandbox whose wake has failed is saved only if its trial succeeds.
-The same request covers a start that says `LimitExceeded` or `Corrupt`. It also covers [damage to parked or offloaded memory](bug-damaged-scratch.md).
+The same request covers a start that says `LimitExceeded` or `Corrupt`. It also covers [damage to parked or offloaded memory](bugs/damaged-scratch.md).
 
 ## Tests
 `TestTheTrialRestore` (sandbox) and `TestProcessesThatCannotBeRestoredLeaveTheFiles` (e2e). No program is known that fails a trial, so they

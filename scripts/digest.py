@@ -1,4 +1,4 @@
-"""Shortens a report of `forkyard bench --json`, on stdin, to a line of docs/reports/performance.jsonl.
+"""Shortens a report of `forkyard bench --json`, on stdin, to a line of journal/runs/reports/performance.jsonl.
 
 Each histogram becomes [samples, p50, p99] in ms. Arguments such as commit=abc are added as they are.
 """

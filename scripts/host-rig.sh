@@ -10,12 +10,14 @@
 #
 # A run prints one line of JSON, and adds it to $WORK/runs.jsonl. WORK decides which disk is used.
 # BINARY is another build to measure, with this checkout's driver. CORES (the first 8) is a list for taskset.
-# TASKS (12), MEMORY (4608MiB a host), CEILING (24G for everything) and LIMIT (480 seconds) change the size.
+# TASKS (12), INTERVAL (4s between groups), MEMORY (4608MiB a host), CEILING (24G for everything) and LIMIT (480 seconds) change the size.
+# STORE (directory) is as for performance.sh, SAMPLES (0) adds probes, and FASTER (1) divides all thinking.
 set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 performance=$repo/scripts/performance.sh
 export WORK=${WORK:-/var/tmp/forkyard-host-rig}
 tasks=${TASKS:-12}
+store=${STORE:-directory}
 cores=${CORES:-$(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0))[:8], sep=",")')}
 declare -A groups=()
 
@@ -71,9 +73,9 @@ run() {
 	make_groups
 	install -D "${BINARY:-$repo/bin/forkyard}" "$out/rig/forkyard"
 	WORK=$out MEMORY=${MEMORY:-4608MiB} HOST_CACHE=${HOST_CACHE:-2GiB} taskset -c "$cores" python3 -B "$repo/scripts/host_rig.py" \
-		--out "$out" --log "$out/rig/directory-weight-$tasks-$seed.log" --cap-mib "$cap" --record "$WORK/runs.jsonl" \
+		--out "$out" --log "$out/rig/$store-weight-$tasks-$seed.log" --cap-mib "$cap" --record "$WORK/runs.jsonl" \
 		--blkio "${groups[blkio]}" --cpuacct "${groups[cpuacct]}" --memory "${groups[memory]}" --join "${groups[@]}" -- \
-		"$performance" run rig directory weight "$tasks" "$seed" --samples 0 --interval 4s --hurry --verbose &
+		"$performance" run rig "$store" weight "$tasks" "$seed" --samples "${SAMPLES:-0}" --interval "${INTERVAL:-4s}" --faster "${FASTER:-1}" --hurry --verbose &
 	wait $!
 }
 
@@ -92,5 +94,5 @@ case ${1:-}/$# in
 all/[12] | prepare/1 | floor/2) "$@" ;;
 fast/2) run fast 0 "$2" ;;
 slow/2) run slow "${DISK_MIB:-160}" "$2" ;;
-*) sed -n '2,13s/^# \?//p' "$0" >&2 && exit 2 ;;
+*) sed -n '2,14s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

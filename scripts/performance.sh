@@ -11,6 +11,7 @@
 #   scripts/performance.sh run COMMIT STORE PROFILE TASKS SEED [BENCH FLAGS]
 #   scripts/performance.sh pool COMMIT STORE PROFILE TASKS
 #   scripts/performance.sh density COMMIT TASKS SEED
+#   scripts/performance.sh preemption COMMIT STORE TASKS SEED
 #   scripts/performance.sh cold COMMIT
 #   scripts/performance.sh runsc SEED
 #   scripts/performance.sh plot
@@ -169,6 +170,13 @@ pool() {
 	{ "$driver" bench merge --json "$work/$1/$2-$3-$4"-*.json || true; } | record "commit=$1" "store=$2"
 }
 
+# Only the pause and the resume of the main job, in a minute or two.
+preemption() {
+	(cd "$repo" && go build -o "$work/cost" ./test/cost)
+	start_cluster "$work/$1/forkyard" "$2" "$work/$1/preemption"
+	timeout "${LIMIT:-480}" "$work/cost" -preempt "$3" -seed "$4"
+}
+
 # What a cold host costs an ordinary program, with a store that is 30 ms away.
 cold() {
 	make -s -C "$repo" "$repo/.cache/venv/ready"
@@ -220,6 +228,6 @@ prepare)
 	"$@"
 	touch_memory
 	;;
-all | steps | check | floor | run | pool | density | cold | runsc | plot | touch_memory) "$@" ;;
-*) sed -n '2,25s/^# \?//p' "$0" >&2 && exit 2 ;;
+all | steps | check | floor | run | pool | density | preemption | cold | runsc | plot | touch_memory) "$@" ;;
+*) sed -n '2,26s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -1,6 +1,6 @@
 """Plots the runs of `performance.sh density`. It needs matplotlib.
 
-plot_density.py [RUNS.jsonl OUT.svg]   by default, docs/density.svg from docs/reports
+plot_density.py [RUNS.jsonl OUT.svg]   by default, docs/density.svg from journal/runs/reports
 """
 
 import json
@@ -11,6 +11,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parent.parent / "docs"
+REPORTS = DOCS.parent / "journal/runs/reports"
 ROLLOUTS_PER_TASK = 16
 
 
@@ -39,7 +40,7 @@ PANELS = [
 ]
 
 
-def main(source=DOCS / "reports" / "performance.jsonl", out=DOCS / "density.svg"):
+def main(source=REPORTS / "performance.jsonl", out=DOCS / "density.svg"):
     lines = [json.loads(line) for line in Path(source).read_text().splitlines()]
     runs = sorted((r for r in lines if r.get("admission")), key=lambda r: r["tasks"])
     floor = max((r for r in lines if "machine" in r), key=lambda r: r["tasks"])

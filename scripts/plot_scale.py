@@ -1,4 +1,4 @@
-"""Draws docs/scale.svg from docs/reports. It needs matplotlib."""
+"""Draws docs/scale.svg from journal/runs/reports. It needs matplotlib."""
 
 import json
 from pathlib import Path
@@ -6,6 +6,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parent.parent / "docs"
+REPORTS = DOCS.parent / "journal/runs/reports"
 # Runs of one series share a colour. The second run at 400 hosts is not whole, and is left out.
 SERIES = {
     "before the work on scale": [
@@ -77,7 +78,7 @@ PER_HOST_PANELS = (6, 8, 9, 10, 11)  # these grow with the hosts, and get a log 
 
 def load(name):
     return [
-        json.loads((DOCS / "reports" / f"{name}{end}.json").read_text())
+        json.loads((REPORTS / f"{name}{end}.json").read_text())
         for end in ("", "-machines")
     ]
 

@@ -2,7 +2,7 @@
 # Builds what is released into DIR.
 #
 #   release.sh DIR deb      the static binary and the .deb
-#   release.sh DIR all      those, the wheel and SHA256SUMS
+#   release.sh DIR all      those, the image, the chart, the wheel and SHA256SUMS
 set -euo pipefail
 [[ ${2-} =~ ^(deb|all)$ ]] || { sed -n '2,5p' "$0" >&2 && exit 2; }
 mkdir -p "$1"
@@ -24,7 +24,7 @@ root=$work/root
 install -Dm755 -t "$root/usr/bin" "$work/forkyard"
 install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service
 install -Dm644 -t "$root/usr/lib/udev/rules.d" deploy/udev/*.rules
-install -Dm644 -t "$root/usr/share/doc/forkyard" CHANGELOG.md docs/operations.md
+install -Dm644 -t "$root/usr/share/doc/forkyard" CHANGELOG.md docs/{operations,failures}.md
 install -Dm600 -t "$root/etc/forkyard" deploy/debian/env
 install -Dm755 -t "$root/DEBIAN" deploy/debian/{postinst,prerm}
 install -d "$root/usr/share/bash-completion/completions"
@@ -34,6 +34,10 @@ sed "s/@VERSION@/$version/" deploy/debian/control >"$root/DEBIAN/control"
 dpkg-deb --root-owner-group -Zgzip --build "$root" "$out/forkyard_${version}_amd64.deb" >/dev/null
 
 if [[ $2 == all ]]; then
+	scripts/image.sh "$work/forkyard" "localhost/forkyard:$version" "$out/forkyard-$version-image.tar"
+	cp -r deploy/helm "$work/chart"
+	find "$work/chart" -exec touch -d "@$SOURCE_DATE_EPOCH" {} +
+	.cache/helm/bin/helm package --version "$version" --app-version "$version" -d "$out" "$work/chart" >/dev/null
 	python3 -m venv "$work/venv"
 	"$work/venv/bin/pip" wheel -q --disable-pip-version-check --no-deps -w "$out" ./sdk/python
 	(cd "$out" && sha256sum forkyard[-_]* | tee SHA256SUMS)

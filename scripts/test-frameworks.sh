@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs Harbor, Inspect and verifiers against a cluster: the pinned releases, or with "newest" whatever pip now gives.
+# Runs Harbor, Inspect and verifiers against a cluster: the pinned releases, or with "newest" the newest that pip lists. That fails if it gets another.
 # Harbor and verifiers cannot share an environment, so each half has its own. A second argument, "install", runs nothing.
 set -euo pipefail
 cd "$(dirname "$0")/../sdk/python"
@@ -24,12 +24,39 @@ install() {
 	local venv versions=(-U) list=tests/frameworks/$1
 	venv=$(venv_of "$1")
 	if [[ $which == pinned ]]; then
-		[[ $venv/ready -nt $list.lock && $venv/ready -nt pyproject.toml ]] && return
+		[[ $venv/ready -nt $list.lock && $venv/ready -nt tests/frameworks/wheels.lock && $venv/ready -nt pyproject.toml ]] && return
 		versions=(-c "$list.lock")
 	fi
-	"$python" -m venv "$venv"
+	"$python" -m venv --clear "$venv"
 	"$venv/bin/pip" install -q --disable-pip-version-check --no-compile "${versions[@]}" -r "$list.txt" -e . pytest pytest-asyncio pytest-timeout
+	[[ $1 != verifiers ]] || fetch_wheels "$venv"
 	touch "$venv/ready"
+}
+
+# These are for the image `base`, which has Python 3.11.
+fetch_wheels() {
+	local versions=()
+	[[ $which != pinned ]] || versions=(-c tests/frameworks/wheels.lock)
+	rm -rf "$1/wheels"
+	"$1/bin/pip" download -q --disable-pip-version-check --only-binary :all: --python-version 3.11 -d "$1/wheels" \
+		"${versions[@]}" -r tests/frameworks/wheels.txt
+}
+
+# pip settles for an older release, in silence, if the newest needs something that it cannot have.
+are_newest() {
+	local pip package got newest status=0
+	pip=$(venv_of "$1")/bin/pip
+	for package in "${@:2}"; do
+		got=$("$pip" show "$package" | sed -n 's/^Version: //p')
+		newest=$("$pip" index versions "$package" 2>/dev/null | sed -n '1s/.*(\(.*\))$/\1/p')
+		if [[ -n $got && $got == "$newest" ]]; then
+			echo "$package $got is the newest."
+		else
+			echo "Got $package $got, but the newest is ${newest:-unknown}. For the reason: $pip install $package==$newest" >&2
+			status=1
+		fi
+	done
+	return $status
 }
 
 # both runs two commands at once, and fails if either does.
@@ -45,7 +72,8 @@ run() { "$(venv_of "$1")/bin/pytest" -q -p no:cacheprovider "tests/frameworks/te
 
 the_rest() {
 	run harbor inspect && run verifiers verifiers &&
-		"$(venv_of harbor)/bin/mypy" --cache-dir "$(venv_of harbor)/mypy" src/forkyard/{harbor,inspect}.py
+		"$(venv_of harbor)/bin/mypy" --cache-dir "$(venv_of harbor)/mypy" src/forkyard/{harbor,inspect}.py &&
+		"$(venv_of verifiers)/bin/mypy" --cache-dir "$(venv_of verifiers)/mypy" src/forkyard/verifiers.py
 }
 
 python=$(find_python)
@@ -53,4 +81,10 @@ install harbor &
 installing=$!
 install verifiers
 wait $installing
-[[ ${2-} == install ]] || both "run harbor harbor" the_rest
+status=0
+[[ ${2-} == install ]] || both "run harbor harbor" the_rest || status=1
+if [[ $which == newest ]]; then
+	are_newest harbor harbor inspect-ai e2b || status=1
+	are_newest verifiers verifiers || status=1
+fi
+exit $status

@@ -63,6 +63,10 @@ const (
 	HostGetLogProcedure = "/forkyard.v1.Host/GetLog"
 	// HostGetSavedLogProcedure is the fully-qualified name of the Host's GetSavedLog RPC.
 	HostGetSavedLogProcedure = "/forkyard.v1.Host/GetSavedLog"
+	// HostListPastLogsProcedure is the fully-qualified name of the Host's ListPastLogs RPC.
+	HostListPastLogsProcedure = "/forkyard.v1.Host/ListPastLogs"
+	// HostGraftProcedure is the fully-qualified name of the Host's Graft RPC.
+	HostGraftProcedure = "/forkyard.v1.Host/Graft"
 	// HostGetLoadProcedure is the fully-qualified name of the Host's GetLoad RPC.
 	HostGetLoadProcedure = "/forkyard.v1.Host/GetLoad"
 	// HostEvictProcedure is the fully-qualified name of the Host's Evict RPC.
@@ -100,6 +104,10 @@ type HostClient interface {
 	// GetLog is for a sandbox that runs here, and GetSavedLog for the saved state of any sandbox or snapshot.
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	GetSavedLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
+	// ListPastLogs returns those that this host keeps, latest first.
+	ListPastLogs(context.Context, *api.PastLogsRequest) (*api.PastLogs, error)
+	// Graft makes a snapshot, for some minutes, of a source with grafts.
+	Graft(context.Context, *api.GraftRequest) (*api.Empty, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
 	Evict(context.Context, *api.Eviction) (*api.Empty, error)
 	// Drain refuses new sandboxes from now on, and lists the present ones.
@@ -208,6 +216,18 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(hostMethods.ByName("GetSavedLog")),
 			connect.WithClientOptions(opts...),
 		),
+		listPastLogs: connect.NewClient[api.PastLogsRequest, api.PastLogs](
+			httpClient,
+			baseURL+HostListPastLogsProcedure,
+			connect.WithSchema(hostMethods.ByName("ListPastLogs")),
+			connect.WithClientOptions(opts...),
+		),
+		graft: connect.NewClient[api.GraftRequest, api.Empty](
+			httpClient,
+			baseURL+HostGraftProcedure,
+			connect.WithSchema(hostMethods.ByName("Graft")),
+			connect.WithClientOptions(opts...),
+		),
 		getLoad: connect.NewClient[api.Empty, api.Load](
 			httpClient,
 			baseURL+HostGetLoadProcedure,
@@ -252,6 +272,8 @@ type hostClient struct {
 	getUsage     *connect.Client[api.Target, api.Usage]
 	getLog       *connect.Client[api.GetRequest, api.CommandLog]
 	getSavedLog  *connect.Client[api.GetRequest, api.CommandLog]
+	listPastLogs *connect.Client[api.PastLogsRequest, api.PastLogs]
+	graft        *connect.Client[api.GraftRequest, api.Empty]
 	getLoad      *connect.Client[api.Empty, api.Load]
 	evict        *connect.Client[api.Eviction, api.Empty]
 	drain        *connect.Client[api.Empty, api.HostBatch]
@@ -393,6 +415,24 @@ func (c *hostClient) GetSavedLog(ctx context.Context, req *api.GetRequest) (*api
 	return nil, err
 }
 
+// ListPastLogs calls forkyard.v1.Host.ListPastLogs.
+func (c *hostClient) ListPastLogs(ctx context.Context, req *api.PastLogsRequest) (*api.PastLogs, error) {
+	response, err := c.listPastLogs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Graft calls forkyard.v1.Host.Graft.
+func (c *hostClient) Graft(ctx context.Context, req *api.GraftRequest) (*api.Empty, error) {
+	response, err := c.graft.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetLoad calls forkyard.v1.Host.GetLoad.
 func (c *hostClient) GetLoad(ctx context.Context, req *api.Empty) (*api.Load, error) {
 	response, err := c.getLoad.CallUnary(ctx, connect.NewRequest(req))
@@ -452,6 +492,10 @@ type HostHandler interface {
 	// GetLog is for a sandbox that runs here, and GetSavedLog for the saved state of any sandbox or snapshot.
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
 	GetSavedLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
+	// ListPastLogs returns those that this host keeps, latest first.
+	ListPastLogs(context.Context, *api.PastLogsRequest) (*api.PastLogs, error)
+	// Graft makes a snapshot, for some minutes, of a source with grafts.
+	Graft(context.Context, *api.GraftRequest) (*api.Empty, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
 	Evict(context.Context, *api.Eviction) (*api.Empty, error)
 	// Drain refuses new sandboxes from now on, and lists the present ones.
@@ -556,6 +600,18 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(hostMethods.ByName("GetSavedLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostListPastLogsHandler := connect.NewUnaryHandlerSimple(
+		HostListPastLogsProcedure,
+		svc.ListPastLogs,
+		connect.WithSchema(hostMethods.ByName("ListPastLogs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostGraftHandler := connect.NewUnaryHandlerSimple(
+		HostGraftProcedure,
+		svc.Graft,
+		connect.WithSchema(hostMethods.ByName("Graft")),
+		connect.WithHandlerOptions(opts...),
+	)
 	hostGetLoadHandler := connect.NewUnaryHandlerSimple(
 		HostGetLoadProcedure,
 		svc.GetLoad,
@@ -612,6 +668,10 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 			hostGetLogHandler.ServeHTTP(w, r)
 		case HostGetSavedLogProcedure:
 			hostGetSavedLogHandler.ServeHTTP(w, r)
+		case HostListPastLogsProcedure:
+			hostListPastLogsHandler.ServeHTTP(w, r)
+		case HostGraftProcedure:
+			hostGraftHandler.ServeHTTP(w, r)
 		case HostGetLoadProcedure:
 			hostGetLoadHandler.ServeHTTP(w, r)
 		case HostEvictProcedure:
@@ -687,6 +747,14 @@ func (UnimplementedHostHandler) GetLog(context.Context, *api.GetRequest) (*api.C
 
 func (UnimplementedHostHandler) GetSavedLog(context.Context, *api.GetRequest) (*api.CommandLog, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.GetSavedLog is not implemented"))
+}
+
+func (UnimplementedHostHandler) ListPastLogs(context.Context, *api.PastLogsRequest) (*api.PastLogs, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.ListPastLogs is not implemented"))
+}
+
+func (UnimplementedHostHandler) Graft(context.Context, *api.GraftRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Graft is not implemented"))
 }
 
 func (UnimplementedHostHandler) GetLoad(context.Context, *api.Empty) (*api.Load, error) {

@@ -70,10 +70,18 @@ const (
 	YardListSnapshotsProcedure = "/forkyard.v1.Yard/ListSnapshots"
 	// YardDeleteSnapshotProcedure is the fully-qualified name of the Yard's DeleteSnapshot RPC.
 	YardDeleteSnapshotProcedure = "/forkyard.v1.Yard/DeleteSnapshot"
+	// YardDeleteSnapshotsProcedure is the fully-qualified name of the Yard's DeleteSnapshots RPC.
+	YardDeleteSnapshotsProcedure = "/forkyard.v1.Yard/DeleteSnapshots"
 	// YardDiffProcedure is the fully-qualified name of the Yard's Diff RPC.
 	YardDiffProcedure = "/forkyard.v1.Yard/Diff"
 	// YardGetLogProcedure is the fully-qualified name of the Yard's GetLog RPC.
 	YardGetLogProcedure = "/forkyard.v1.Yard/GetLog"
+	// YardListLogsProcedure is the fully-qualified name of the Yard's ListLogs RPC.
+	YardListLogsProcedure = "/forkyard.v1.Yard/ListLogs"
+	// YardRenewRunProcedure is the fully-qualified name of the Yard's RenewRun RPC.
+	YardRenewRunProcedure = "/forkyard.v1.Yard/RenewRun"
+	// YardForgetRunProcedure is the fully-qualified name of the Yard's ForgetRun RPC.
+	YardForgetRunProcedure = "/forkyard.v1.Yard/ForgetRun"
 	// YardImportImageProcedure is the fully-qualified name of the Yard's ImportImage RPC.
 	YardImportImageProcedure = "/forkyard.v1.Yard/ImportImage"
 	// YardPullImageProcedure is the fully-qualified name of the Yard's PullImage RPC.
@@ -166,9 +174,18 @@ type YardClient interface {
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
+	// DeleteSnapshots deletes some thousands of those that have all the labels. Repeat it while it says that there are more.
+	DeleteSnapshots(context.Context, *api.DeleteSnapshotsRequest) (*api.DeleteSnapshotsResponse, error)
 	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.DiffResponse], error)
 	// GetLog returns the latest commands of a sandbox or a snapshot, its ancestors' included. It resumes and wakes nothing.
+	// That of a destroyed sandbox is there for as long as its last host keeps it.
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
+	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
+	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
+	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
+	RenewRun(context.Context, *api.RenewRunRequest) (*api.Empty, error)
+	// ForgetRun ends a lease, and leaves the run's sandboxes and snapshots as they are.
+	ForgetRun(context.Context, *api.GetRequest) (*api.Empty, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
 	// PullImage returns the image that is named by a registry's reference, and first pulls it if the cluster has none. The pull outlives
@@ -294,6 +311,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("DeleteSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		deleteSnapshots: connect.NewClient[api.DeleteSnapshotsRequest, api.DeleteSnapshotsResponse](
+			httpClient,
+			baseURL+YardDeleteSnapshotsProcedure,
+			connect.WithSchema(yardMethods.ByName("DeleteSnapshots")),
+			connect.WithClientOptions(opts...),
+		),
 		diff: connect.NewClient[api.DiffRequest, api.DiffResponse](
 			httpClient,
 			baseURL+YardDiffProcedure,
@@ -304,6 +327,24 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+YardGetLogProcedure,
 			connect.WithSchema(yardMethods.ByName("GetLog")),
+			connect.WithClientOptions(opts...),
+		),
+		listLogs: connect.NewClient[api.ListRequest, api.PastLogs](
+			httpClient,
+			baseURL+YardListLogsProcedure,
+			connect.WithSchema(yardMethods.ByName("ListLogs")),
+			connect.WithClientOptions(opts...),
+		),
+		renewRun: connect.NewClient[api.RenewRunRequest, api.Empty](
+			httpClient,
+			baseURL+YardRenewRunProcedure,
+			connect.WithSchema(yardMethods.ByName("RenewRun")),
+			connect.WithClientOptions(opts...),
+		),
+		forgetRun: connect.NewClient[api.GetRequest, api.Empty](
+			httpClient,
+			baseURL+YardForgetRunProcedure,
+			connect.WithSchema(yardMethods.ByName("ForgetRun")),
 			connect.WithClientOptions(opts...),
 		),
 		importImage: connect.NewClient[api.ImportImageRequest, api.Image](
@@ -401,37 +442,41 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 
 // yardClient implements YardClient.
 type yardClient struct {
-	fork           *connect.Client[api.ForkRequest, api.ForkResponse]
-	abandonFork    *connect.Client[api.AbandonForkRequest, api.Empty]
-	getSandbox     *connect.Client[api.GetRequest, api.Sandbox]
-	listSandboxes  *connect.Client[api.ListRequest, api.ListSandboxesResponse]
-	update         *connect.Client[api.UpdateRequest, api.Sandbox]
-	pause          *connect.Client[api.BatchRequest, api.Progress]
-	resume         *connect.Client[api.BatchRequest, api.Progress]
-	destroy        *connect.Client[api.BatchRequest, api.Progress]
-	park           *connect.Client[api.BatchRequest, api.Progress]
-	takeSnapshot   *connect.Client[api.TakeSnapshotRequest, api.Snapshot]
-	rollback       *connect.Client[api.RollbackRequest, api.Sandbox]
-	getSnapshot    *connect.Client[api.GetRequest, api.Snapshot]
-	listSnapshots  *connect.Client[api.ListRequest, api.ListSnapshotsResponse]
-	deleteSnapshot *connect.Client[api.GetRequest, api.Empty]
-	diff           *connect.Client[api.DiffRequest, api.DiffResponse]
-	getLog         *connect.Client[api.GetRequest, api.CommandLog]
-	importImage    *connect.Client[api.ImportImageRequest, api.Image]
-	pullImage      *connect.Client[api.PullImageRequest, api.Image]
-	buildImage     *connect.Client[api.BuildImageRequest, api.Image]
-	nameImage      *connect.Client[api.NameImageRequest, api.Image]
-	getImage       *connect.Client[api.GetRequest, api.Image]
-	listImages     *connect.Client[api.ListImagesRequest, api.ListImagesResponse]
-	deleteImage    *connect.Client[api.GetRequest, api.Empty]
-	status         *connect.Client[api.StatusRequest, api.StatusResponse]
-	evict          *connect.Client[api.EvictRequest, api.Empty]
-	drain          *connect.Client[api.DrainRequest, api.Progress]
-	forgetHost     *connect.Client[api.GetRequest, api.Empty]
-	collect        *connect.Client[api.CollectRequest, api.CollectResponse]
-	fsck           *connect.Client[api.FsckRequest, api.FsckResponse]
-	declareRestore *connect.Client[api.Empty, api.Empty]
-	raiseLevel     *connect.Client[api.RaiseLevelRequest, api.RaiseLevelResponse]
+	fork            *connect.Client[api.ForkRequest, api.ForkResponse]
+	abandonFork     *connect.Client[api.AbandonForkRequest, api.Empty]
+	getSandbox      *connect.Client[api.GetRequest, api.Sandbox]
+	listSandboxes   *connect.Client[api.ListRequest, api.ListSandboxesResponse]
+	update          *connect.Client[api.UpdateRequest, api.Sandbox]
+	pause           *connect.Client[api.BatchRequest, api.Progress]
+	resume          *connect.Client[api.BatchRequest, api.Progress]
+	destroy         *connect.Client[api.BatchRequest, api.Progress]
+	park            *connect.Client[api.BatchRequest, api.Progress]
+	takeSnapshot    *connect.Client[api.TakeSnapshotRequest, api.Snapshot]
+	rollback        *connect.Client[api.RollbackRequest, api.Sandbox]
+	getSnapshot     *connect.Client[api.GetRequest, api.Snapshot]
+	listSnapshots   *connect.Client[api.ListRequest, api.ListSnapshotsResponse]
+	deleteSnapshot  *connect.Client[api.GetRequest, api.Empty]
+	deleteSnapshots *connect.Client[api.DeleteSnapshotsRequest, api.DeleteSnapshotsResponse]
+	diff            *connect.Client[api.DiffRequest, api.DiffResponse]
+	getLog          *connect.Client[api.GetRequest, api.CommandLog]
+	listLogs        *connect.Client[api.ListRequest, api.PastLogs]
+	renewRun        *connect.Client[api.RenewRunRequest, api.Empty]
+	forgetRun       *connect.Client[api.GetRequest, api.Empty]
+	importImage     *connect.Client[api.ImportImageRequest, api.Image]
+	pullImage       *connect.Client[api.PullImageRequest, api.Image]
+	buildImage      *connect.Client[api.BuildImageRequest, api.Image]
+	nameImage       *connect.Client[api.NameImageRequest, api.Image]
+	getImage        *connect.Client[api.GetRequest, api.Image]
+	listImages      *connect.Client[api.ListImagesRequest, api.ListImagesResponse]
+	deleteImage     *connect.Client[api.GetRequest, api.Empty]
+	status          *connect.Client[api.StatusRequest, api.StatusResponse]
+	evict           *connect.Client[api.EvictRequest, api.Empty]
+	drain           *connect.Client[api.DrainRequest, api.Progress]
+	forgetHost      *connect.Client[api.GetRequest, api.Empty]
+	collect         *connect.Client[api.CollectRequest, api.CollectResponse]
+	fsck            *connect.Client[api.FsckRequest, api.FsckResponse]
+	declareRestore  *connect.Client[api.Empty, api.Empty]
+	raiseLevel      *connect.Client[api.RaiseLevelRequest, api.RaiseLevelResponse]
 }
 
 // Fork calls forkyard.v1.Yard.Fork.
@@ -544,6 +589,15 @@ func (c *yardClient) DeleteSnapshot(ctx context.Context, req *api.GetRequest) (*
 	return nil, err
 }
 
+// DeleteSnapshots calls forkyard.v1.Yard.DeleteSnapshots.
+func (c *yardClient) DeleteSnapshots(ctx context.Context, req *api.DeleteSnapshotsRequest) (*api.DeleteSnapshotsResponse, error) {
+	response, err := c.deleteSnapshots.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Diff calls forkyard.v1.Yard.Diff.
 func (c *yardClient) Diff(ctx context.Context, req *api.DiffRequest) (*connect.ServerStreamForClient[api.DiffResponse], error) {
 	return c.diff.CallServerStream(ctx, connect.NewRequest(req))
@@ -552,6 +606,33 @@ func (c *yardClient) Diff(ctx context.Context, req *api.DiffRequest) (*connect.S
 // GetLog calls forkyard.v1.Yard.GetLog.
 func (c *yardClient) GetLog(ctx context.Context, req *api.GetRequest) (*api.CommandLog, error) {
 	response, err := c.getLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListLogs calls forkyard.v1.Yard.ListLogs.
+func (c *yardClient) ListLogs(ctx context.Context, req *api.ListRequest) (*api.PastLogs, error) {
+	response, err := c.listLogs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RenewRun calls forkyard.v1.Yard.RenewRun.
+func (c *yardClient) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.Empty, error) {
+	response, err := c.renewRun.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ForgetRun calls forkyard.v1.Yard.ForgetRun.
+func (c *yardClient) ForgetRun(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
+	response, err := c.forgetRun.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -709,9 +790,18 @@ type YardHandler interface {
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
+	// DeleteSnapshots deletes some thousands of those that have all the labels. Repeat it while it says that there are more.
+	DeleteSnapshots(context.Context, *api.DeleteSnapshotsRequest) (*api.DeleteSnapshotsResponse, error)
 	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.DiffResponse]) error
 	// GetLog returns the latest commands of a sandbox or a snapshot, its ancestors' included. It resumes and wakes nothing.
+	// That of a destroyed sandbox is there for as long as its last host keeps it.
 	GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error)
+	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
+	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
+	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
+	RenewRun(context.Context, *api.RenewRunRequest) (*api.Empty, error)
+	// ForgetRun ends a lease, and leaves the run's sandboxes and snapshots as they are.
+	ForgetRun(context.Context, *api.GetRequest) (*api.Empty, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
 	// PullImage returns the image that is named by a registry's reference, and first pulls it if the cluster has none. The pull outlives
@@ -833,6 +923,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("DeleteSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardDeleteSnapshotsHandler := connect.NewUnaryHandlerSimple(
+		YardDeleteSnapshotsProcedure,
+		svc.DeleteSnapshots,
+		connect.WithSchema(yardMethods.ByName("DeleteSnapshots")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardDiffHandler := connect.NewServerStreamHandlerSimple(
 		YardDiffProcedure,
 		svc.Diff,
@@ -843,6 +939,24 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		YardGetLogProcedure,
 		svc.GetLog,
 		connect.WithSchema(yardMethods.ByName("GetLog")),
+		connect.WithHandlerOptions(opts...),
+	)
+	yardListLogsHandler := connect.NewUnaryHandlerSimple(
+		YardListLogsProcedure,
+		svc.ListLogs,
+		connect.WithSchema(yardMethods.ByName("ListLogs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	yardRenewRunHandler := connect.NewUnaryHandlerSimple(
+		YardRenewRunProcedure,
+		svc.RenewRun,
+		connect.WithSchema(yardMethods.ByName("RenewRun")),
+		connect.WithHandlerOptions(opts...),
+	)
+	yardForgetRunHandler := connect.NewUnaryHandlerSimple(
+		YardForgetRunProcedure,
+		svc.ForgetRun,
+		connect.WithSchema(yardMethods.ByName("ForgetRun")),
 		connect.WithHandlerOptions(opts...),
 	)
 	yardImportImageHandler := connect.NewClientStreamHandlerSimple(
@@ -965,10 +1079,18 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardListSnapshotsHandler.ServeHTTP(w, r)
 		case YardDeleteSnapshotProcedure:
 			yardDeleteSnapshotHandler.ServeHTTP(w, r)
+		case YardDeleteSnapshotsProcedure:
+			yardDeleteSnapshotsHandler.ServeHTTP(w, r)
 		case YardDiffProcedure:
 			yardDiffHandler.ServeHTTP(w, r)
 		case YardGetLogProcedure:
 			yardGetLogHandler.ServeHTTP(w, r)
+		case YardListLogsProcedure:
+			yardListLogsHandler.ServeHTTP(w, r)
+		case YardRenewRunProcedure:
+			yardRenewRunHandler.ServeHTTP(w, r)
+		case YardForgetRunProcedure:
+			yardForgetRunHandler.ServeHTTP(w, r)
 		case YardImportImageProcedure:
 			yardImportImageHandler.ServeHTTP(w, r)
 		case YardPullImageProcedure:
@@ -1064,12 +1186,28 @@ func (UnimplementedYardHandler) DeleteSnapshot(context.Context, *api.GetRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.DeleteSnapshot is not implemented"))
 }
 
+func (UnimplementedYardHandler) DeleteSnapshots(context.Context, *api.DeleteSnapshotsRequest) (*api.DeleteSnapshotsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.DeleteSnapshots is not implemented"))
+}
+
 func (UnimplementedYardHandler) Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.DiffResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Diff is not implemented"))
 }
 
 func (UnimplementedYardHandler) GetLog(context.Context, *api.GetRequest) (*api.CommandLog, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.GetLog is not implemented"))
+}
+
+func (UnimplementedYardHandler) ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ListLogs is not implemented"))
+}
+
+func (UnimplementedYardHandler) RenewRun(context.Context, *api.RenewRunRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.RenewRun is not implemented"))
+}
+
+func (UnimplementedYardHandler) ForgetRun(context.Context, *api.GetRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ForgetRun is not implemented"))
 }
 
 func (UnimplementedYardHandler) ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error) {

@@ -30,14 +30,8 @@ func doctorCommand() *cobra.Command {
 	// journal entry.
 	asJSON := flags.Bool("json", false, "print JSON")
 	dir := flags.String("dir", "/var/tmp", "where the trial keeps its files; best on the disk that the host will use")
-	// No setting, and always off for users: doctor passes it to the copy of itself that it runs in a sandbox.
-	inSandbox := flags.Bool(doctor.GuestFlag, false, "")
-	_ = flags.MarkHidden(doctor.GuestFlag) // it was just added
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (lacking error) {
 		out := cmd.OutOrStdout()
-		if *inSandbox {
-			return doctor.Guest(cmd.InOrStdin(), out)
-		}
 		var verdicts []verdict
 		for _, f := range doctor.Diagnose(cmd.Context(), *dir) {
 			switch {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,14 @@ func (f *etcdFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.key, "etcd-key", "", "a PEM file with the key of --etcd-cert")
 	flags.StringVar(&f.login.User, "etcd-user", "", "the user to log in to etcd as")
 	flags.StringVar(&f.login.PasswordFile, "etcd-password-file", "", "a file with the password of --etcd-user")
+}
+
+// args returns the flags again, for the roles that `up` starts.
+func (f *etcdFlags) args() []string {
+	return slices.DeleteFunc([]string{
+		"--etcd-ca=" + f.ca, "--etcd-cert=" + f.cert, "--etcd-key=" + f.key,
+		"--etcd-user=" + f.login.User, "--etcd-password-file=" + f.login.PasswordFile,
+	}, func(arg string) bool { return strings.Index(arg, "=") == len(arg)-1 })
 }
 
 func (f *etcdFlags) load() error {

@@ -100,7 +100,7 @@ func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
 	// no journal entry.
 	flags.BoolVar(&f.logJSON, "log-json", false, "log one JSON object a line")
 	// Off, as its port asks for no key. It gives metrics, health and profiles; their cost was not measured. Turn it on, at a private
-	// address, wherever the cluster is watched. journal/bug-gateway-strangers.md has what bounds that port.
+	// address, wherever the cluster is watched. journal/bugs/gateway-strangers.md has what bounds that port.
 	flags.StringVar(&f.monitor, "monitor", "", "an address for /metrics, /healthz and /debug/pprof, which ask for no key")
 }
 
@@ -236,14 +236,24 @@ func (f *roleFlags) checkMember() error {
 	return nil
 }
 
+// openStore waits out an outage, as openLedger does. It fails at once if the store refuses.
+func (f *roleFlags) openStore(ctx context.Context) (blob.Store, error) {
+	defer sayIfSlow("the store")()
+	for {
+		store, err := blob.Open(ctx, f.store)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return store, err
+		}
+		slog.Warn("the store does not answer", "error", err)
+	}
+}
+
 // openBoth returns the ledger, and its cluster's part of the store.
 func (f *roleFlags) openBoth(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, blob.Store, error) {
 	if err := f.checkMember(); err != nil {
 		return nil, nil, err
 	}
-	opened := sayIfSlow("the store")
-	store, err := blob.Open(ctx, f.store)
-	opened()
+	store, err := f.openStore(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

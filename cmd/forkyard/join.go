@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
@@ -34,6 +35,9 @@ func tokenCommand() *cobra.Command {
 	return withAuthority(cmd, func(a *wire.Authority, _ []string) error {
 		if token.Store = cmp.Or(token.Store, os.Getenv("FORKYARD_STORE")); token.Store == "" || len(token.Etcd) == 0 {
 			return errors.New("give --etcd and --store")
+		}
+		if err := blob.CheckURL(token.Store); err != nil {
+			return err
 		}
 		dir, err := os.MkdirTemp("", "forkyard-token-")
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,6 +23,7 @@ func upCommand() *cobra.Command {
 	var wedgedAfter time.Duration
 	var egress egressFlags
 	var rules callerFlags
+	var etcd etcdFlags
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -33,7 +35,10 @@ storage; start again with the same DIR to have them back.`,
 			if config.Hosts < 1 || config.Hosts > 1000 {
 				return errors.New("--hosts must be between 1 and 1000")
 			}
-			if err := errors.Join(egress.apply(&sandbox.Config{}), rules.apply(&gateway.Config{}), doctor.Check()); err != nil {
+			if len(config.Etcd) == 0 && len(etcd.args()) > 0 {
+				return errors.New("the embedded etcd takes no --etcd-ca, --etcd-user or the like; name yours with --etcd")
+			}
+			if err := errors.Join(etcd.load(), egress.apply(&sandbox.Config{}), rules.apply(&gateway.Config{}), doctor.Check()); err != nil {
 				return err
 			}
 			if memory == 0 {
@@ -41,12 +46,12 @@ storage; start again with the same DIR to have them back.`,
 			}
 			threads := machineThreads() * 7 / 8 / uint64(min(config.Hosts, 2)) // hosts are seldom all full
 			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10), "--wedged-after", wedgedAfter.String()}
-			config.HostFlags = append(config.HostFlags, egress.args()...)
+			config.HostFlags = slices.Concat(config.HostFlags, egress.args(), etcd.args())
 			if cache != 0 {
 				config.HostFlags = append(config.HostFlags, "--cache", cache.String())
 			}
-			config.GatewayFlags = rules.args()
-			config.JanitorFlags = []string{"--capacity", capacity.String()}
+			config.GatewayFlags = append(rules.args(), etcd.args()...)
+			config.JanitorFlags = append(etcd.args(), "--capacity", capacity.String())
 			ctx, stop := outliveTerminal(cmd.Context())
 			defer stop()
 			return local.Up(ctx, config, cmd.OutOrStdout())
@@ -69,8 +74,9 @@ storage; start again with the same DIR to have them back.`,
 	flags.Var(&capacity, "capacity", capacityUsage)
 	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")
+	etcd.add(flags)
 	// Off, as any user of the machine could read those ports. It gives each role's metrics and profiles; their cost was not measured. Turn
-	// it on to find out why a cluster is slow. journal/bug-gateway-strangers.md has what bounds those ports.
+	// it on to find out why a cluster is slow. journal/bugs/gateway-strangers.md has what bounds those ports.
 	flags.BoolVar(&config.Monitor, "monitor", false, "give each role a loopback port for /metrics and /debug/pprof, which its log names")
 	return cmd
 }

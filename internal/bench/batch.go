@@ -60,7 +60,7 @@ func (r *run) batch(ctx context.Context) error {
 
 	slog.Info("forking", "groups", len(groups))
 	began := time.Now()
-	preemptAt := time.Duration(len(groups)-1)*r.pacer.interval() + preemptAfter
+	preemptAt := time.Duration(len(groups)-1)*r.pacer.interval() + r.pacer.shorten(preemptAfter)
 	stopProbes := background(ctx, r.probes(preemptAt)...)
 	linger, players := make(chan struct{}), make([]*group, len(groups))
 	var graded sync.WaitGroup

@@ -280,7 +280,7 @@ func (b *breadth) grade(ctx context.Context) error {
 		tasks = append(tasks, task)
 	}
 	each(tasks, max(2, len(b.hosts)/b.Shards), func(_ int, task *work.Task) {
-		defer task.Hold()()
+		defer task.Retain()()
 		each(b.residents[task], work.Width, func(_ int, m *resident) { b.conclude(ctx, b.call(ctx, m.box, m.state.Grade())) })
 	})
 	return nil

@@ -86,7 +86,7 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 		// Turn it on to hold a run against its bars. See journal/benchmark.md.
 		cmd.Flags().BoolVar(&withFloor, "floor", false, "measure the floor first, on this machine, unless it is saved")
 		// Off, as it is slower by design: group wait was 34.1 s at p50 against 2.3 s, and a core-hour gave 273 rollouts against 1,359. Turn
-		// it on to see what forking gains. See journal/performance-before-the-pager.md.
+		// it on to see what forking gains. See journal/runs/performance-before-the-pager.md.
 		cmd.Flags().BoolVar(&config.FromScratch, "from-scratch", false, "prepare every rollout anew in place of forking, for comparison")
 		config.Pace.register(cmd)
 	case "breadth":

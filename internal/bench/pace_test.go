@@ -18,6 +18,7 @@ func TestPaceIsTheProfilesUnlessTheReportSaysOtherwise(t *testing.T) {
 		notes           int
 	}{
 		{Pace{}, 1, true, time.Second, planned, 0},
+		{Pace{Faster: 2}, 1, false, time.Second, planned / 2, 1},
 		{small, 1, false, 4 * time.Second, planned, 2},
 		{small, 200, true, 4 * time.Second, planned, 2},
 		{small, 40, true, 4 * time.Second, planned / 2, 2},

@@ -60,7 +60,7 @@ func (b *Builder) pull(ctx context.Context, reference string, login *image.Login
 	}
 	return b.yard.ImportFrom(ctx, func() (*api.ImportImageRequest, io.ReadCloser, error) {
 		tar, spec, err := found.Open(stored)
-		return &api.ImportImageRequest{Name: reference, Spec: spec, Stacked: image.IsStacked(tar), IfAbsent: ifAbsent}, tar, err
+		return &api.ImportImageRequest{Name: reference, Spec: spec, Stacked: image.IsStacked(tar), IfAbsent: ifAbsent, Manifest: found.Manifest}, tar, err
 	})
 }
 

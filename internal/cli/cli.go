@@ -21,14 +21,14 @@ import (
 	"github.com/forkyard/forkyard/client"
 )
 
-// patience is how long a command retries while the cluster is unavailable. It outlasts a minute without etcd.
-const patience = 90 * time.Second
+// patience is how long a command retries while the cluster is unavailable. Up to etcdPatience without etcd do not count.
+const patience, etcdPatience = 90 * time.Second, 10 * time.Minute
 
 // AddCommands gives root every client command, in groups.
 func AddCommands(root *cobra.Command) {
 	AddGroup(root, "Sandboxes",
 		createCommand(), execCommand(), shellCommand(), attachCommand(), logsCommand(), cpCommand(), forwardCommand(),
-		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), resumeCommand(), rmCommand())
+		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), resumeCommand(), rmCommand(), dockerHostCommand())
 	AddGroup(root, "Snapshots and images",
 		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), imageCommand())
 	AddGroup(root, "Operating a cluster",
@@ -122,7 +122,7 @@ func define(cmd *cobra.Command, run func(ctx context.Context, s *session, args [
 		cmd.SilenceUsage = true
 		s.in, s.out, s.err = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		started, told := time.Now(), make(chan struct{}, 1)
-		s.Client, err = client.FromEnv(client.WithPatience(patience), client.WithWarnings(s.warn), client.WithRetryHook(func(err error) {
+		s.Client, err = client.FromEnv(client.WithPatience(patience), client.WithEtcdPatience(etcdPatience), client.WithWarnings(s.warn), client.WithRetryHook(func(err error) {
 			if time.Since(started) < time.Second {
 				return
 			}

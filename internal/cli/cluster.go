@@ -89,7 +89,11 @@ func gcCommand() *cobra.Command {
 		if bar.stop(); err != nil {
 			return err
 		}
-		return s.print(object(res), row(fmt.Sprintf("Deleted %s (%s) and rewrote %s; %s is stored",
+		text := "Deleted %s (%s) and rewrote %s; %s is stored"
+		if res.Unfinished {
+			text += ". The store then went away, so compaction is unfinished"
+		}
+		return s.print(object(res), row(fmt.Sprintf(text,
 			plural(int(res.DeletedPacks), "pack", "packs"), size(res.DeletedBytes), size(res.RewrittenBytes), size(res.StoredBytes))))
 	})
 }

@@ -43,6 +43,18 @@ func execCommand() *cobra.Command {
 		return fmt.Errorf("%w; if that is meant for the command, put -- before the command: forkyard exec ID -- ls -l", err)
 	})
 	commandFlags(cmd, req)
+	cmd.Flags().StringVar(&req.Shell, "shell", "", "carry on with the directory and variables of the last script with this `NAME`")
+	cmd.Flags().Func("key", "the command's `ID`; a repeat with it gives the first result, and runs nothing", func(key string) error {
+		req.Target, req.CheckKey = &api.Target{Key: key}, true
+		return nil
+	})
+	cmd.Flags().Func("keep", "`HEAD,TAIL` bytes of each output, and leave out the rest", func(text string) error {
+		req.Keep = &api.Keep{}
+		if _, err := fmt.Sscanf(text+"\n", "%d,%d\n", &req.Keep.Head, &req.Keep.Tail); err != nil {
+			return errors.New("write it as 4096,4096")
+		}
+		return nil
+	})
 	// These four are off, so that exec behaves as a local command in a pipe does. Turn on --detach for a server, --tty for an interactive
 	// program, --no-stdin in a loop that reads stdin itself, and --json for scripts. They gain no speed, so nothing was measured, and they
 	// have no journal entry.
@@ -66,7 +78,9 @@ func execCommand() *cobra.Command {
 			}
 			return s.print(map[string]string{"command": result.Command}, row(result.Command))
 		}
-		req.KeepStdin = !*noStdin && (*tty || !isDevice(s.in))
+		if req.KeepStdin = !*noStdin && (*tty || !isDevice(s.in)); req.KeepStdin && req.CheckKey {
+			return errors.New("a repeat with --key would send stdin again; add --no-stdin")
+		}
 		if !s.json {
 			return s.interact(ctx, s.Sandbox(args[0]), req, *tty)
 		}
@@ -84,6 +98,7 @@ func execCommand() *cobra.Command {
 			"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String(),
 			"stalled": quiet.exit.GetStalled().Total().Seconds(), "interrupted": interrupted, "oom_kills": quiet.exit.GetOomKills(),
 			"hint": quiet.exit.GetHint(), "output_cut": quiet.exit.GetOutputCut(),
+			"seconds": float64(quiet.exit.GetTiming().GetRunUs()) / 1e6, "cpu_seconds": float64(quiet.exit.GetCpuUs()) / 1e6, "peak_memory": quiet.exit.GetPeakMemory(),
 		}), err)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -90,8 +91,15 @@ func startFlags(cmd *cobra.Command) func() client.Options {
 	still := flags.Bool("still", false, "let it stand still between calls, so that it can always be parked")
 	// Off by default: ForkRequest.or_files_only in api/yard.proto says why.
 	flags.BoolVar(&o.OrFilesOnly, "or-files-only", false, "start without the saved processes if they cannot be restored")
+	serviceFlags(cmd, &spec.Services, "an HTTP server that is http://NAME inside, and whose requests outlive a pause")
+	// Off by default: Spec.save_every in api/yard.proto says why.
+	saveEvery := flags.Duration("save-every", 0, "save it between calls once it has changed and its last save is this old")
 	placementFlags(cmd, &o)
+	graftFlags(cmd, &o.Grafts)
 	return func() client.Options {
+		if flags.Changed("save-every") {
+			spec.SaveEvery = durationpb.New(*saveEvery)
+		}
 		if proto.Size(limits) > 0 {
 			spec.Limits = limits
 		}

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"time"
 	"unicode"
@@ -16,13 +18,21 @@ import (
 
 func logsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "logs ID", Short: "Show the latest commands of a sandbox or a snapshot, and how they ended",
+		Use: "logs ID | --label KEY=VALUE", Short: "Show the latest commands of a sandbox or a snapshot, and how they ended",
 		Long: "Show the latest commands of a sandbox or a snapshot: when each began, how it ended, the time that it lost, and the end\n" +
-			"of its output. The log has 32 KiB, includes what ancestors ran, and ends with its sandbox. Reading it resumes nothing.",
-		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(sandboxIDs, snapshotIDs),
+			"of its output. The log has 32 KiB, includes what ancestors ran, and outlives its sandbox. Reading it resumes nothing.",
+		Args: cobra.MaximumNArgs(1), ValidArgsFunction: complete(sandboxIDs, snapshotIDs),
 	}
 	last := cmd.Flags().UintP("tail", "n", 0, "show only this many")
+	var labels map[string]string
+	labelFlag(cmd, &labels, "the latest 20 destroyed sandboxes with this label, or as many as --tail says")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		if (len(args) == 0) == (len(labels) == 0) {
+			return errors.New("name the sandbox either by id or with --label")
+		}
+		if len(args) == 0 {
+			return s.printPastLogs(ctx, &api.ListRequest{Labels: labels, Limit: uint32(min(*last, math.MaxUint32))})
+		}
 		log, err := client.Call(ctx, s.Client, s.Yard.GetLog, &api.GetRequest{Id: args[0]})
 		if err != nil {
 			return err
@@ -34,6 +44,9 @@ func logsCommand() *cobra.Command {
 		if s.json {
 			return s.print(object(log))
 		}
+		if log.MaybePartial {
+			s.remark("This is from when it left a host. If it ran again, on one that has died, those commands are missing.")
+		}
 		if log.Dropped > 0 {
 			s.remark("Left out: %s.", plural(int(log.Dropped), "earlier command", "earlier commands"))
 		}
@@ -42,6 +55,23 @@ func logsCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+func (s *session) printPastLogs(ctx context.Context, req *api.ListRequest) error {
+	res, err := client.Call(ctx, s.Client, s.Yard.ListLogs, req)
+	if err != nil {
+		return err
+	}
+	if s.json {
+		return s.print(objects(res.Logs))
+	}
+	for _, past := range res.Logs {
+		printLines(s.out, "== ", past.Sandbox+" "+pairs(past.Labels))
+		for _, entry := range past.Log.GetEntries() {
+			printEntry(s.out, entry, past.Sandbox)
+		}
+	}
+	return nil
 }
 
 func printEntry(w io.Writer, entry *api.LogEntry, subject string) {

@@ -123,12 +123,14 @@ func inspectCommand() *cobra.Command {
 func updateCommand() *cobra.Command {
 	req := &api.UpdateRequest{}
 	cmd := &cobra.Command{
-		Use: "update ID", Short: "Change a sandbox's time to live, or its network",
+		Use: "update ID", Short: "Change a sandbox's time to live, its network or its labels",
 		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(sandboxIDs),
 	}
 	ttl := cmd.Flags().Duration("ttl", 0, "destroy it this long from now; 0 is never")
 	cmd.Flags().Var(networkFlag{&req.Network}, "network", networkUsage)
-	cmd.MarkFlagsOneRequired("ttl", "network")
+	labelFlag(cmd, &req.Labels, "set a label")
+	cmd.Flags().StringArrayVar(&req.RemoveLabels, "remove-label", nil, "remove the label with this `KEY` (repeatable)")
+	cmd.MarkFlagsOneRequired("ttl", "network", "label", "remove-label")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		if req.Target = s.Sandbox(args[0]).Target(); cmd.Flags().Changed("ttl") {
 			req.Ttl = durationpb.New(*ttl)
@@ -209,7 +211,10 @@ func resumeCommand() *cobra.Command {
 	orFilesOnly := cmd.Flags().Bool("or-files-only", false, "go on without the processes if they cannot be restored")
 	// Off by default: BatchRequest.salvaged in api/yard.proto says why.
 	salvaged := cmd.Flags().Bool("salvaged", false, "give lost ones their files as they were at their host's crash, and no processes")
+	var services map[string]*api.Service
+	serviceFlags(cmd, &services, "where a service of theirs now is")
 	resume := func(c *client.Client, ctx context.Context, b client.Batch) ([]*api.Outcome, error) {
+		b.Services = services
 		b.OrElsewhere, b.Avoid, b.OrFilesOnly, b.Salvaged = *orElsewhere, *avoid, *orFilesOnly, *salvaged
 		return c.Resume(ctx, b)
 	}

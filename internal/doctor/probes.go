@@ -11,9 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-const newerKernel = "install Linux 6.12 or later"
+const (
+	newerKernel    = "install Linux 6.12 or later"
+	overrideAlways = "start the kernel with proc_mem.force_override=always"
+)
 
 var neededProbes = []probe{
 	{name: "FUSE", try: tryFUSE, remedy: "run `modprobe fuse`, or give the container /dev/fuse"},
@@ -26,6 +30,7 @@ var neededProbes = []probe{
 	{name: "scans of page tables", try: tryIoctl("/proc/self/pagemap", pagemapScan), remedy: newerKernel + ", with CONFIG_PROC_PAGE_MONITOR"},
 	{name: "lists of children", try: tryOpen("/proc/thread-self/children"), remedy: "the kernel needs CONFIG_PROC_CHILDREN"},
 	{name: "pidfds of threads", try: tryThreadPidfd, remedy: newerKernel},
+	{name: "changing programs' code", try: tracee.TryOverride, remedy: overrideAlways},
 }
 
 var optionalProbes = []probe{
@@ -36,6 +41,10 @@ var optionalProbes = []probe{
 	{
 		name: "failed disk requests", try: disk.CanSeeFailures, optional: true,
 		remedy: "a read that this disk fails then passes for its program's own failure; the host needs tracefs and perf events, or else /dev/kmsg",
+	},
+	{
+		name: "changing code without ptrace", try: tryUntracedOverride, optional: true,
+		remedy: "a sandbox's programs then start one at a time, and more slowly; " + overrideAlways,
 	},
 	{
 		name: "udev rule", try: tryUdevRule, optional: true,
@@ -156,6 +165,13 @@ func tryThreadPidfd() error {
 func tryTimerIDs() error {
 	if _, err := unix.PrctlRetInt(unix.PR_TIMER_CREATE_RESTORE_IDS, unix.PR_TIMER_CREATE_RESTORE_IDS_GET, 0, 0, 0); err != nil {
 		return errors.New("the kernel does not offer it")
+	}
+	return nil
+}
+
+func tryUntracedOverride() error {
+	if !tracee.AnybodyOverrides() {
+		return errors.New("the kernel does not allow it")
 	}
 	return nil
 }

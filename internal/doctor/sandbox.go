@@ -2,15 +2,17 @@ package doctor
 
 import (
 	"archive/tar"
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
+	"debug/elf"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,35 +21,14 @@ import (
 	"github.com/forkyard/forkyard/internal/local"
 )
 
-// GuestFlag makes `forkyard doctor` call Guest. The trial sandbox holds no program but this one.
-const GuestFlag = "in-sandbox"
-
 const (
-	guestProgram = "/forkyard"
+	// guestProgram is the machine's own. This program is a hundred times its size, which takes minutes to import under emulation.
+	guestProgram = "/bin/sh"
 	guestFile    = "/remembered"
-	trialTimeout = 6 * time.Minute // an emulated machine that is short of cores has needed over three
+	// guestScript keeps its first line of input in memory and in a file. After a second line it prints both.
+	guestScript  = `read kept; echo $kept >` + guestFile + `; read second; read written <` + guestFile + `; echo $kept; echo $written`
+	trialTimeout = 6 * time.Minute // for an emulated machine that is short of cores
 )
-
-// Guest keeps its first line of input in memory and in a file. After a second line it prints both.
-func Guest(in io.Reader, out io.Writer) error {
-	lines := bufio.NewReader(in)
-	remembered, err := lines.ReadString('\n')
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(guestFile, []byte(remembered), 0o644); err != nil {
-		return err
-	}
-	if _, err := lines.ReadString('\n'); err != nil {
-		return err
-	}
-	written, err := os.ReadFile(guestFile)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprint(out, remembered, string(written))
-	return err
-}
 
 func trySandbox(ctx context.Context, parent string) Finding {
 	const name = "creating, snapshotting and forking a sandbox"
@@ -80,7 +61,7 @@ func forkOnce(ctx context.Context, yard *client.Client) error {
 	}
 	word := rand.Text() + "\n"
 	started, err := box.Exec(ctx, &api.ExecRequest{
-		Argv: []string{guestProgram, "doctor", "--" + GuestFlag}, Stdin: []byte(word), KeepStdin: true, Background: true,
+		Argv: []string{guestProgram, "-c", guestScript}, Stdin: []byte(word), KeepStdin: true, Background: true,
 	}, client.Output{})
 	if err != nil {
 		return fmt.Errorf("start a program: %w", err)
@@ -93,7 +74,7 @@ func forkOnce(ctx context.Context, yard *client.Client) error {
 		if err != nil && api.KindOf(err) != api.NotFound {
 			return fmt.Errorf("wait for the program: %w", err)
 		}
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
 	}
 	snapshot, err := box.Snapshot(ctx)
 	if err != nil {
@@ -117,23 +98,35 @@ func forkOnce(ctx context.Context, yard *client.Client) error {
 	return errors.Join(child.Destroy(ctx), box.Destroy(ctx))
 }
 
-// guestImage returns a tar of this program, and of the libraries that it has mapped if it was not linked statically.
-func guestImage() (io.Reader, error) {
-	sources := map[string]string{guestProgram: "/proc/self/exe"}
-	maps, err := os.ReadFile("/proc/self/maps")
+// guestFiles returns the shell, and what it loads.
+func guestFiles() ([]string, error) {
+	shell, err := elf.Open(guestProgram)
 	if err != nil {
 		return nil, err
 	}
-	for word := range strings.FieldsSeq(string(maps)) {
-		if strings.HasPrefix(word, "/") && strings.Contains(filepath.Base(word), ".so") {
-			sources["/lib64/"+filepath.Base(word)] = word // for the loader, and for distributions that search there
-			sources[word] = word
-		}
+	defer shell.Close()
+	list := exec.Command(guestProgram)
+	list.Env = []string{"LD_TRACE_LOADED_OBJECTS=1"} // which musl ignores, but its loader is its C library
+	names, err := list.Output()
+	if loader := shell.Section(".interp"); loader != nil && err == nil {
+		var name []byte
+		name, err = loader.Data()
+		names = append(names, bytes.TrimRight(name, "\x00")...)
+	}
+	paths := slices.DeleteFunc(strings.Fields(guestProgram+" "+string(names)), func(word string) bool { return word[0] != '/' })
+	slices.Sort(paths)
+	return slices.Compact(paths), err
+}
+
+func guestImage() (io.Reader, error) {
+	paths, err := guestFiles()
+	if err != nil {
+		return nil, err
 	}
 	var archive bytes.Buffer
 	w := tar.NewWriter(&archive)
-	for name, source := range sources {
-		data, err := os.ReadFile(source)
+	for _, name := range paths {
+		data, err := os.ReadFile(name)
 		if err != nil {
 			return nil, err
 		}

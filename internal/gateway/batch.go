@@ -68,6 +68,9 @@ func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.
 
 // Resume implements Yard.
 func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
+	if err := g.checkLevelTwo(&api.Spec{Services: req.Services}); err != nil {
+		return err
+	}
 	ctx = phase.Begin(ctx)
 	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRoundFor(req), listedOnce, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
@@ -389,21 +392,4 @@ func (g *Gateway) commitPauses(ctx context.Context, commits []ledger.Commit) (ou
 		outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation, Failure: ledger.FailureOf(err)})
 	}
 	return outcomes
-}
-
-// destroyRound leaves a tombstone for each sandbox on a host. The sandbox counts
-// as destroyed only once that host has confirmed it, or is fenced.
-func (g *Gateway) destroyRound(ctx context.Context, _ *api.BatchRequest, records []*ledger.Sandbox, report report) {
-	ids := idsOf(records)
-	tombstones, err := g.ledger.Destroy(ctx, ids)
-	if err != nil {
-		report(allFailed(ids, err)...)
-		return
-	}
-	waiting := map[string]bool{}
-	for _, record := range tombstones {
-		waiting[record.ID] = true
-	}
-	report(allFailed(slices.DeleteFunc(ids, func(id string) bool { return waiting[id] }), nil)...)
-	callHosts(ctx, g.sort(ctx, tombstones, report).live, apiconnect.HostClient.Destroy, "", report)
 }

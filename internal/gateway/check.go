@@ -129,10 +129,14 @@ func inherit(base, change *api.Spec) *api.Spec {
 		if from.GetStartup() != nil {
 			spec.Startup = nil // merging would join the lists
 		}
+		if from.GetSaveEvery() != nil {
+			spec.SaveEvery = nil
+		}
 		if from != nil {
 			proto.Merge(spec, from)
 		}
 	}
+	maps.DeleteFunc(spec.Services, func(_ string, s *api.Service) bool { return proto.Size(s) == 0 })
 	return spec
 }
 

@@ -98,7 +98,7 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	if err != nil {
 		return nil, nil, err
 	}
-	mark, err := g.ledger.GetMark(ctx)
+	mark, err := g.ledger.GetStoreMark(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

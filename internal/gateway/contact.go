@@ -36,7 +36,7 @@ const (
 func (g *Gateway) watchCluster(ctx context.Context) {
 	for sleep(ctx, clusterInterval) == nil {
 		asking, cancel := context.WithTimeout(ctx, lostAfter)
-		_, err := g.ledger.GetMark(asking)
+		_, err := g.ledger.GetStoreMark(asking)
 		cancel()
 		if wrong := errors.Is(err, ledger.ErrWrongCluster); wrong || err == nil {
 			g.wrongCluster.Store(wrong)
@@ -151,7 +151,8 @@ func (c *contact) advise(next http.Handler) http.Handler {
 
 func (s *spell) check() error {
 	if s.Err() != nil {
-		return api.Errorf(api.Unavailable, "%v", context.Cause(s))
+		why := context.Cause(s)
+		return (&api.Failure{Kind: api.Unavailable, Message: why.Error(), EtcdAway: errors.Is(why, errNoEtcd)}).Err()
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
+	"github.com/forkyard/forkyard/internal/gateway/docker"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -16,7 +17,10 @@ import (
 // selfPatience outlasts a failover, and leaves E2B's SDKs an answer before their own timeout.
 const selfPatience = 25 * time.Second
 
-// startE2B makes the E2B layer and the image builder. They call the gateway as any client
+// dockerPatience outlasts an outage of etcd that hosts ride out.
+const dockerPatience = 10 * time.Minute
+
+// startE2B makes the E2B and Docker layers and the image builder. They call the gateway as any client
 // does, on a loopback port of their own, so they get the same checks and the same retries.
 func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Options) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -32,11 +36,18 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 		listener.Close()
 		return err
 	}
-	g.self = self
+	// Docker's clients cannot ask again, and wait for a command's output for as long as it takes.
+	strict, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(dockerPatience))
+	if err != nil {
+		listener.Close()
+		return err
+	}
+	g.self, g.docker = self, docker.New(ctx, strict, keys)
 	g.builder = builder.New(self)
 	g.e2b = e2b.New(ctx, e2b.Config{Client: self, Builder: g.builder, APIKeys: keys, Options: options})
 	go func() {
 		defer self.Close()
+		defer strict.Close()
 		// It has no other gateway to turn to, so its calls wait for etcd.
 		if err := wire.ServePublic(ctx, listener, nil, g.handler()); err != nil {
 			slog.Error("the E2B layer cannot reach its gateway", "error", err)

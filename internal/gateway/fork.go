@@ -101,13 +101,13 @@ func (g *Gateway) AbandonFork(ctx context.Context, req *api.AbandonForkRequest) 
 // record takes a fork's first two steps.
 func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline time.Time, timing *api.Timing) ([]*group, ledger.Try, error) {
 	began := time.Now()
-	from, err := g.source(ctx, req)
+	from, err := g.graftedSource(ctx, req)
 	if err != nil {
 		return nil, 0, err
 	}
 	spec, labels := inherit(from.spec, req.Spec), merged(from.labels, req.Labels)
 	// The ledger bounds the labels, as it did the snapshot's: whatever was saved can be forked.
-	if err := checkSpec(spec); err != nil {
+	if err := cmp.Or(checkSpec(spec), g.checkLevelTwo(spec)); err != nil {
 		return nil, 0, err
 	}
 	timing.EtcdUs += lap(&began)

@@ -25,6 +25,7 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/gateway/console"
+	"github.com/forkyard/forkyard/internal/gateway/docker"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -55,6 +56,7 @@ type Gateway struct {
 	keys    map[[sha256.Size]byte]bool
 	placer  *placer
 	e2b     *e2b.Handler
+	docker  *docker.Handler
 	// self reaches this gateway as any client does.
 	self    *client.Client
 	builder *builder.Builder
@@ -120,7 +122,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 // Handler serves everything on the gateway's port.
 func (g *Gateway) Handler() http.Handler {
-	return g.contact.advise(g.handler(connect.WithInterceptors(&g.contact)))
+	return g.multiplexed(g.contact.advise(g.handler(connect.WithInterceptors(&g.contact))))
 }
 
 func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
@@ -134,6 +136,7 @@ func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	mux.Handle("GET /reach/{sandbox}", g.guard(http.HandlerFunc(g.serveReach)))
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.Handle(console.Path, console.Handler(g, g.guard))
+	mux.Handle(api.DockerPath, g.docker)
 	mux.HandleFunc("/healthz", g.serveHealth)
 	mux.Handle("/readyz", wire.Health(g.Ready))
 	mux.Handle("/metrics", g.guard(wire.Metrics()))

@@ -65,6 +65,8 @@ type clerk struct {
 	listed func()
 	// reserving, if it is set, answers every Reserve.
 	reserving atomic.Pointer[func(context.Context, *api.ReserveRequest) (*api.ReserveResponse, error)]
+	// destroying, if set, takes the place of Destroy.
+	destroying atomic.Pointer[func(context.Context, *api.HostBatch) (*api.HostOutcomes, error)]
 	// starting, if it is set, is taken by the next Start, which fails as it says.
 	starting atomic.Pointer[func() error]
 	// stranded says that it cannot reach the store. fetched has the sandboxes whose data it was told to read.
@@ -179,6 +181,9 @@ func (c *clerk) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 }
 
 func (c *clerk) Destroy(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	if destroying := c.destroying.Load(); destroying != nil {
+		return (*destroying)(ctx, req)
+	}
 	return c.each(ctx, req, func(s *ledger.Sandbox) ledger.Commit {
 		return ledger.Commit{By: c.self, Delete: []ledger.Record{s}}
 	})

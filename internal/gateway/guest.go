@@ -42,6 +42,11 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	if req.Target != nil && req.Target.Key == "" {
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
 	}
+	if req.Keep != nil || req.Shell != "" {
+		if err := g.needsLevelTwo("keep and shell"); err != nil {
+			return err
+		}
+	}
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
 	f.onStarted = func(*api.Started) { req.Stdin = nil } // no retry needs it
 	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Exec(ctx, req) })

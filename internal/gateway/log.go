@@ -8,10 +8,18 @@ import (
 )
 
 // GetLog implements Yard. A running sandbox's log is on its host. Any host can read a saved one.
-func (g *Gateway) GetLog(ctx context.Context, req *api.GetRequest) (log *api.CommandLog, err error) {
+func (g *Gateway) GetLog(ctx context.Context, req *api.GetRequest) (*api.CommandLog, error) {
 	if err := checkID("sandbox", req.Id); err != nil {
 		return nil, err
 	}
+	log, err := g.presentLog(ctx, req)
+	if api.KindOf(err) == api.NotFound {
+		return g.pastLog(ctx, req)
+	}
+	return log, err
+}
+
+func (g *Gateway) presentLog(ctx context.Context, req *api.GetRequest) (log *api.CommandLog, err error) {
 	record, owner, err := g.read(ctx, req.Id)
 	switch {
 	case api.KindOf(err) == api.NotFound: // it may be a snapshot

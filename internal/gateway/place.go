@@ -24,8 +24,9 @@ type wish struct {
 	count int
 	// orFilesOnly is passed on to the host that starts them. Any host will do then, if none meets their needs.
 	orFilesOnly bool
-	// salvaged is passed on too.
+	// salvaged and services are passed on too.
 	salvaged bool
+	services map[string]*api.Service
 	// parent is their snapshot, if any; needs is what its CPU and kernel must offer.
 	parent, needs string
 	// limits are those of each.

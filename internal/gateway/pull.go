@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"regexp"
 	"strings"
 
 	"github.com/forkyard/forkyard/api"
@@ -11,6 +12,15 @@ import (
 
 // maxLogin leaves room for the key of a service account, which some registries take as a password.
 const maxLogin = 16 << 10
+
+var manifestForm = regexp.MustCompile(`^(sha256:[0-9a-f]{64})?$`)
+
+func checkManifest(digest string) error {
+	if !manifestForm.MatchString(digest) {
+		return invalid("a manifest's digest is sha256: and 64 hexadecimal digits")
+	}
+	return nil
+}
 
 // PullImage implements Yard.
 func (g *Gateway) PullImage(ctx context.Context, req *api.PullImageRequest) (*api.Image, error) {

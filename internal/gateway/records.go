@@ -83,7 +83,10 @@ func listPage[R any](
 
 // Update implements Yard. It leaves a paused sandbox paused. Only a change of network needs the host, and waits for its saves.
 func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sandbox, error) {
-	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network)); err != nil {
+	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network), checkLabels(req.Labels)); err != nil {
+		return nil, err
+	}
+	if err := g.needsLevelTwo("a change of labels"); err != nil && len(req.Labels)+len(req.RemoveLabels) > 0 {
 		return nil, err
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey()) // or a try that was given up could land over a later update
@@ -333,7 +336,7 @@ func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*ap
 				return nil, err
 			}
 			holder = snap
-			image.Spec, image.LogicalBytes, image.Root, image.Needs = snap.Spec, snap.LogicalBytes, snap.Root, snap.Needs
+			image.Spec, image.LogicalBytes, image.Root, image.Needs, image.Manifest = snap.Spec, snap.LogicalBytes, snap.Root, snap.Needs, ""
 		} else {
 			other, err := g.image(ctx, req.Image)
 			if err != nil {
@@ -343,7 +346,7 @@ func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*ap
 				return other.API(), nil
 			}
 			holder = other
-			image.Spec, image.LogicalBytes, image.Root, image.Needs = other.Spec, other.LogicalBytes, other.Root, other.Needs
+			image.Spec, image.LogicalBytes, image.Root, image.Needs, image.Manifest = other.Spec, other.LogicalBytes, other.Root, other.Needs, other.Manifest
 		}
 		err = g.ledger.Commit(ctx, ledger.Commit{Holders: []ledger.Record{holder}, Put: []ledger.Record{image}})
 		if !errors.Is(err, ledger.ErrConflict) {
@@ -357,7 +360,7 @@ func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.
 	if !in.Receive() {
 		return nil, cmp.Or(in.Err(), invalid("the image has no name"))
 	}
-	if err := cmp.Or(checkImageName(in.Msg().Name), checkSpec(in.Msg().Spec)); err != nil {
+	if err := cmp.Or(checkImageName(in.Msg().Name), checkSpec(in.Msg().Spec), checkManifest(in.Msg().Manifest)); err != nil {
 		return nil, err
 	}
 	hosts, err := g.place(ctx, wish{})

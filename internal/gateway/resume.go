@@ -38,7 +38,7 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	all.SetLimit(4 * fanOut)
 	all.Go(func() error {
 		resume := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
-			batch.OrFilesOnly = req.OrFilesOnly
+			batch.OrFilesOnly, batch.Services = req.OrFilesOnly, req.Services
 			return host.Resume(ctx, batch)
 		}
 		callHosts(ctx, s.live, resume, liveKey, func(outcomes ...*api.Outcome) {
@@ -50,7 +50,7 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	deadline := time.Now().Add(req.Queue.AsDuration())
 	for _, siblings := range families(slices.Concat(s.paused, s.lost, givenUp)) {
 		all.Go(func() error {
-			w := wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid, orFilesOnly: req.OrFilesOnly, salvaged: req.Salvaged}
+			w := wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid, orFilesOnly: req.OrFilesOnly, salvaged: req.Salvaged, services: req.Services}
 			report(g.resumeGroup(ctx, siblings, w, req.Key, true, deadline)...)
 			return nil
 		})
@@ -134,7 +134,8 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		}
 		res, err := p.host.Resume(ctx, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly, Salvaged: w.salvaged,
+			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly, Salvaged: w.salvaged, Services: w.services,
+			Copies: g.members.CopiesFor(p.id, records),
 		})
 		chosen, outcomes = p, res.GetOutcomes()
 		return err

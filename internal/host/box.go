@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -27,11 +28,15 @@ type box struct {
 	users     int
 	usedSince time.Time
 	waits     ledger.Waits
+	// yield, if set, makes a periodic save let go of the lock. It is guarded by Host.mu too.
+	yield func()
 
 	// live is nil unless the sandbox is here. It is written under lock.
 	live atomic.Pointer[instance]
 	// record is the latest that this host has seen, or nil. Guarded by lock.
 	record *ledger.Sandbox
+	// leftLog is guarded by lock too.
+	leftLog *leftLog
 }
 
 // An instance is one run of a sandbox, from its start to its end on this host.
@@ -39,11 +44,16 @@ type instance struct {
 	Life
 	inside
 	// began is the record that it started from. It never changes.
-	began *ledger.Sandbox
+	began   *ledger.Sandbox
+	unwatch func() bool
+	// at is its place in Host.all, and is guarded by Host.mu.
+	at int
 	// unexplained says that a pause has failed to capture it, although etcd, the store and the disk were well.
 	unexplained atomic.Bool
 	// failedReads is how many reads of the store had failed on this host when a pause last failed to capture it.
 	failedReads atomic.Int64
+	// unsaved says why its last periodic save failed, if it did.
+	unsaved atomic.Pointer[string]
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")
@@ -70,6 +80,7 @@ func (h *Host) unlock(boxes ...*box) {
 		if b.live.Load() == nil {
 			b.record = nil // only a running sandbox's record can be trusted to stay ours
 		}
+		h.shelveLogLocked(b)
 		<-b.lock
 		h.leaveBox(b)
 	}
@@ -85,6 +96,9 @@ func (h *Host) enterBox(id string) *box {
 	}
 	if b.users++; b.users == 1 {
 		b.usedSince = time.Now()
+	}
+	if b.yield != nil {
+		b.yield()
 	}
 	return b
 }
@@ -109,15 +123,24 @@ func (h *Host) running(id string) *instance {
 	return nil
 }
 
-func (h *Host) instances() (all []*instance) {
+func (h *Host) instances() []*instance {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, b := range h.boxes {
-		if in := b.live.Load(); in != nil {
-			all = append(all, in)
-		}
-	}
-	return all
+	return slices.Clone(h.all)
+}
+
+func (h *Host) list(in *instance) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	in.at, h.all = len(h.all), append(h.all, in)
+}
+
+func (h *Host) unlist(in *instance) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	last := len(h.all) - 1
+	h.all[last].at, h.all[in.at] = in.at, h.all[last]
+	h.all = slices.Delete(h.all, last, last+1)
 }
 
 // readLocked reads the records of the boxes that have none.
@@ -218,8 +241,12 @@ func (h *Host) installLocked(b *box, started Life) {
 	in := &instance{Life: started, began: new(*b.record)}
 	in.Sandbox, _ = started.(*sandbox.Sandbox) // a paper one has no inside
 	h.governor.Add(b.id, in.Sandbox)
+	h.list(in)
 	b.live.Store(in)
-	go h.watch(b.id, in)
+	if period := b.record.Spec.GetSaveEvery().AsDuration(); period > 0 && in.Sandbox != nil {
+		go h.saveEvery(b.id, in, sandbox.NewUnasked(in.Sandbox), period)
+	}
+	in.unwatch = in.AfterEnd(func() { h.noteEnd(b.id, in) })
 }
 
 // cannotRestore reports whether a start or a wake has failed for the sandbox's processes, and may succeed without them.
@@ -269,15 +296,17 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 // longer says that it runs here, before unlocking b.
 func (h *Host) endLocked(b *box) {
 	if in := b.live.Swap(nil); in != nil {
+		b.leftLog = in.leaveLog(b.record)
+		h.unlist(in)
+		in.unwatch()
 		in.Destroy()
 		h.saves.Forget(b.id)
 		h.governor.Remove(in.Sandbox)
 	}
 }
 
-// watch records the loss of a sandbox that fails as a whole (rule 6).
-func (h *Host) watch(id string, in *instance) {
-	<-in.Done()
+// noteEnd records the loss of a sandbox that fails as a whole (rule 6).
+func (h *Host) noteEnd(id string, in *instance) {
 	if h.running(id) != in {
 		return
 	}
@@ -312,10 +341,13 @@ func (h *Host) commit(c ledger.Commit) error { return h.commitEach([]ledger.Comm
 
 func (h *Host) commitEach(commits []ledger.Commit) []error {
 	for i := range commits {
-		commits[i].By = h.self
+		commits[i].By, commits[i].Witness = h.self, len(commits[i].Put) > 0 && !h.storeUnchecked.Load()
 	}
 	errs := h.ledger.CommitEach(h.life, commits)
-	for _, err := range errs {
+	for i, err := range errs {
+		if err == nil && commits[i].Upload != (pack.UploadID{}) {
+			h.witnesses.noteSave(commits[i].Put)
+		}
 		if errors.Is(err, ledger.ErrUnknown) || errors.Is(err, ledger.ErrDead) {
 			h.die(err)
 		}
@@ -413,8 +445,8 @@ func (h *Host) outcomeLocked(b *box, err error) *api.Outcome {
 	return outcome
 }
 
-// withBoxes calls fn with the boxes of ids locked and their records read.
-func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) error) error {
+// withBoxes calls fn with the boxes of ids locked and their records read, or taken from those that fn is about to claim.
+func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) error, toClaim ...*ledger.Sandbox) error {
 	if err := h.mayUseRecords(ctx); err != nil {
 		return err
 	}
@@ -423,6 +455,7 @@ func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) erro
 		return err
 	}
 	defer h.unlock(boxes...)
+	assumeLocked(boxes, toClaim)
 	if err := h.readLocked(ctx, boxes); err != nil {
 		return err
 	}

@@ -105,7 +105,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 	if err := h.storageRefusal(); err != nil {
 		return nil, err
 	}
-	name, spec, ifAbsent := in.Msg().Name, in.Msg().Spec, in.Msg().IfAbsent
+	name, spec, ifAbsent, pulled := in.Msg().Name, in.Msg().Spec, in.Msg().IfAbsent, in.Msg().Manifest
 	defer h.governor.Remeasure(ctx) // the create that follows must not be refused for scratch that has gone
 	writer := h.scratch.NewWriter()
 	defer writer.Close()
@@ -149,6 +149,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 			return record.API(), nil
 		}
 		record.Spec, record.Root, record.Needs, record.LogicalBytes = spec, saved.Root, "", uint64(manifest.DataBytes())
+		record.Manifest = pulled
 		if err = h.commit(ledger.Commit{Upload: up.ID(), Holders: chains.holders(), Put: []ledger.Record{record}}); err == nil {
 			chains.publish(up)
 			return record.API(), nil

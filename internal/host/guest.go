@@ -181,6 +181,7 @@ func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.L
 	res = &api.ListCommandsResponse{}
 	res.Generation, err = g.call(ctx, target, func(in *instance) (err error) {
 		res.Commands, err = in.Commands().ListCommands(ctx)
+		res.Ended = in.Commands().ListEnded()
 		return err
 	})
 	return res, err

@@ -35,9 +35,11 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/host/governor"
+	"github.com/forkyard/forkyard/internal/host/pastlogs"
 	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
@@ -82,6 +84,7 @@ type Host struct {
 	governor Governor
 	lenders  *snapshot.Lenders
 	saves    *save.Pipeline
+	pastLogs *pastlogs.Shelf
 
 	// life ends with the incarnation.
 	life context.Context
@@ -101,6 +104,8 @@ type Host struct {
 	term      term
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
+	// periodic counts the periodic saves under way.
+	periodic atomic.Int32
 	// renewals counts the tries at renewing, however they ended.
 	renewals atomic.Uint64
 	// storageShort says that the ledger has refused to reserve more of the store.
@@ -121,6 +126,7 @@ type Host struct {
 
 	mu      sync.Mutex
 	boxes   map[string]*box
+	all     []*instance
 	outages ledger.Waits
 
 	savedCopies savedCopies
@@ -142,6 +148,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
 	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
+	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"))
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
 	h.disk = health.NewDisk(config.Dir)
@@ -171,11 +178,13 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.watchDisk()
 	go h.logProblems()
 	go h.report()
-	go h.saves.OpenSpares(h.life)
+	go h.saves.OpenSpares(ledger.Unhurried(h.life))
 	go h.displace()
 	go h.guardStorage()
 	go h.noteOutages()
+	go h.pastLogs.Run(h.life)
 	go h.keepWitnesses()
+	go h.witnessSaves()
 	go h.inherit()                     // only now, so that whoever hears of a loss finds this host to resume on
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
@@ -214,7 +223,7 @@ func (h *Host) open(given *warden.Daemon) (err error) {
 		Files: files, Chunks: h.chunks, Scratch: h.scratch,
 	}
 	// Off, as it writes to the host's disk without end; that cost was not measured. It keeps the governor's samples, which show why a host
-	// decided as it did. Turn it on for a benchmark of a full host. See journal/first-full-size-run.md.
+	// decided as it did. Turn it on for a benchmark of a full host. See journal/runs/first-full-size-run.md.
 	if dir := os.Getenv("FORKYARD_RECORD_SAMPLES"); dir != "" {
 		governing.Record = filepath.Join(dir, h.config.Name+".jsonl")
 	}
@@ -265,7 +274,7 @@ func (h *Host) join(ctx context.Context) (err error) {
 	if err := h.ledger.ConfirmName(ctx, h.self, checked); err != nil {
 		return err
 	}
-	mark, err := h.ledger.GetMark(ctx) // a later restore ends this incarnation
+	mark, err := h.ledger.GetStoreMark(ctx) // a later restore ends this incarnation
 	if err != nil {
 		return err
 	}
@@ -327,7 +336,7 @@ func (h *Host) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", h.config.Keys.Admit(calls, wire.Gateway, wire.Janitor))
 	mux.Handle(cache.PeerPath, h.config.Keys.Admit(h.chunks.Handler(), wire.Host))
-	return mux
+	return wire.ForGateways(h.config.Keys, mux, func() bool { return h.ledger.Level() >= level.Two })
 }
 
 func failureOf(err error) *api.Failure {

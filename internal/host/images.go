@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -24,8 +25,18 @@ const (
 // warmImages fetches the newest images before a sandbox has to wait for them, piece by piece.
 func (h *Host) warmImages() {
 	var warm map[pack.Ref]bool
+	var images []*ledger.Image
+	var listed string
 	for delay := time.Second; sleep(h.life, delay/2+rand.N(delay)); delay = imagesEvery {
-		if images, err := h.ledger.ListImages(h.life); err == nil {
+		stamped := h.ledger.Level() >= level.Two
+		stamp, err := h.ledger.ImagesStamp(h.life)
+		if err == nil && (stamp != listed || listed == "") {
+			listed = ""
+			if images, err = h.ledger.ListImages(h.life); err == nil && stamped {
+				listed = stamp
+			}
+		}
+		if err == nil {
 			warm = fetchImages(blob.Optional(h.life), h.chunks, images, uint64(h.config.CacheBytes/imageShare), warm)
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -20,12 +18,12 @@ import (
 )
 
 // batch runs act on the boxes of ids, and answers with its outcomes.
-func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api.Outcome, error)) (*api.HostOutcomes, error) {
+func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api.Outcome, error), toClaim ...*ledger.Sandbox) (*api.HostOutcomes, error) {
 	res := &api.HostOutcomes{}
 	err := h.withBoxes(ctx, ids, func(boxes []*box) (err error) {
 		res.Outcomes, err = act(boxes)
 		return err
-	})
+	}, toClaim...)
 	if err != nil {
 		return nil, err
 	}
@@ -178,6 +176,9 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.failLocked(b, in.LostMemory())
 				return errMoved // the gateway then finds it lost, and recovers it
 			}
+			if err := h.moveServicesLocked(b, req.Services); err != nil {
+				return err
+			}
 			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
 				err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 					next.NoteIdleCall(req.Key)
@@ -203,7 +204,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			}
 			return err
 		}), nil
-	})
+	}, claimable(req)...)
 }
 
 // prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.
@@ -259,6 +260,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 		}
 		if len(boxes) < leastSiblings {
 			// Only to have it on its way. In a batch this read would keep PrefetchWhole from the pack.
+			h.chunks.PrefetchUpTo(r.Root.Manifest)
 			go func() { _, _ = snapshot.OpenGuarded(ctx, h.chunks, r.Root, func() error { return errEnough }) }()
 		}
 		next := *r
@@ -268,6 +270,7 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			}
 		}
 		next.Claim(h.self.ID, req.Key)
+		next.Spec = next.Spec.WithMoved(req.Services)
 		commits, claimants = append(commits, ledger.Commit{Put: []ledger.Record{&next}}), append(claimants, b)
 	}
 	for i, err := range h.commitEach(commits) {
@@ -304,75 +307,6 @@ func (h *Host) Park(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes,
 		}
 		return outcomes, nil
 	})
-}
-
-// destroyPatience is how long Destroy waits for boxes before it kills their sandboxes.
-const destroyPatience = time.Second
-
-// Destroy implements Host.
-func (h *Host) Destroy(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	// A box may be locked for a capture that only killing will end (rule 12). If the caller then gives up, watch records the loss.
-	impatient := time.AfterFunc(destroyPatience, func() {
-		for _, id := range req.Ids {
-			if in := h.running(id); in != nil {
-				go in.Destroy()
-			}
-		}
-	})
-	boxes, err := h.lock(ctx, req.Ids...)
-	impatient.Stop()
-	if err != nil {
-		return nil, err
-	}
-	defer h.unlock(boxes...)
-	ended := h.each(boxes, func(b *box) error {
-		h.endLocked(b)
-		return nil
-	})
-	for left := boxes; len(left) > 0; {
-		if left, err = h.deleteLocked(left); err != nil {
-			// Unlocking would let a killed sandbox start again from its saved state.
-			h.die(fmt.Errorf("deleting sandboxes: %w", err))
-			return nil, err
-		}
-	}
-	for i, b := range boxes {
-		if ended[i] = (&api.Outcome{Id: b.id}); b.record != nil {
-			ended[i].Failure = failureOf(errMoved)
-		}
-	}
-	return &api.HostOutcomes{Outcomes: ended}, nil
-}
-
-// deleteLocked deletes those records that are ours, and returns the boxes to try again.
-func (h *Host) deleteLocked(boxes []*box) (again []*box, err error) {
-	for _, b := range boxes {
-		b.record = nil // whoever asks has usually left a tombstone
-	}
-	if err := h.readLocked(h.life, boxes); err != nil {
-		return nil, err
-	}
-	var commits []ledger.Commit
-	var ours []*box
-	for _, b := range boxes {
-		if b.record != nil && b.record.Incarnation == h.self.ID {
-			commits, ours = append(commits, ledger.Commit{Delete: []ledger.Record{b.record}}), append(ours, b)
-		}
-	}
-	for i, err := range h.commitEach(commits) {
-		switch {
-		case err == nil:
-			ours[i].record = nil
-		case errors.Is(err, ledger.ErrConflict):
-			again = append(again, ours[i])
-		default:
-			slog.Warn("cannot delete a record", "sandbox", ours[i].id, "error", err)
-			if again = append(again, ours[i]); !sleep(h.life, time.Second/time.Duration(len(ours))) {
-				return nil, err
-			}
-		}
-	}
-	return again, nil
 }
 
 // Rollback implements Host.
@@ -477,6 +411,9 @@ func (h *Host) GetUsage(_ context.Context, target *api.Target) (*api.Usage, erro
 	if in := h.running(target.Sandbox); in != nil {
 		usage := in.Usage()
 		usage.Held = cmp.Or(usage.Held, h.governor.WhyWaiting(in.Sandbox))
+		if why := in.unsaved.Load(); why != nil {
+			usage.Warnings = append(usage.Warnings, *why)
+		}
 		return usage, nil
 	}
 	return nil, errMoved

@@ -94,7 +94,7 @@ type Life interface {
 	AwaitWarm(context.Context)
 	LoadUsualFiles(context.Context)
 	Destroy()
-	Done() <-chan struct{}
+	AfterEnd(func()) (stop func() bool)
 	Err() error
 	LostMemory() error
 	Parked() bool
@@ -108,6 +108,28 @@ type Life interface {
 
 // inside has the rest of a sandbox's methods. It lies one level deeper in an instance than Life, whose methods so come first.
 type inside struct{ *sandbox.Sandbox }
+
+// Commands is what a host uses of a *command.Table.
+type Commands interface {
+	Attach(context.Context, *api.AttachRequest, func(*api.ExecEvent) error) error
+	AwaitWith(ctx context.Context, body *[]byte, wait func() error) error
+	Exec(context.Context, *api.ExecRequest, func(*api.ExecEvent) error) error
+	HasStarted(key string) bool
+	Input(context.Context, *api.InputRequest) error
+	ListCommands(context.Context) ([]*api.CommandInfo, error)
+	ListEnded() []*api.CommandInfo
+	Log() (*api.CommandLog, error)
+	Resize(context.Context, *api.ResizeRequest) error
+	Signal(context.Context, *api.SignalRequest) error
+}
+
+// Commands returns the sandbox's table. A paper one is its own.
+func (in *instance) Commands() Commands {
+	if in.Sandbox == nil {
+		return in.Life.(Commands)
+	}
+	return in.Sandbox.Commands()
+}
 
 // Governor is what a host uses of a *governor.Governor.
 type Governor interface {

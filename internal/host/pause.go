@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/panics"
@@ -25,9 +23,6 @@ const (
 	slowCapture = 3 * time.Second
 	// commitInterval is how often a long pause looks for sandboxes whose packs have reached the store.
 	commitInterval = time.Second
-	// Of a group, sandboxes of about writingBytes are written at a time, each counting for at least
-	// leastWriting. So on a slow store they are saved one after another, and not all at the very end.
-	writingBytes, leastWriting = 128 << 20, 8 << 20
 )
 
 // pause says how to pause.
@@ -97,6 +92,7 @@ func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcom
 		})
 	}
 	all.Wait()
+	h.endWave(ctx)
 	return outcomes
 }
 
@@ -135,7 +131,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		return nil, err
 	}
 	saves := map[*box]*stopped{}
-	added, writing := make(chan *stopped), semaphore.NewWeighted(writingBytes)
+	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {
 		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
 			s := &stopped{box: b}
@@ -176,13 +172,6 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 		}
 	}
 	up.KeepFor(unsaved...)
-	var latest int64
-	for b, s := range saves {
-		if s.err == nil {
-			latest = max(latest, b.record.Rev)
-		}
-	}
-	h.witnessSoon(ctx, latest)
 	outcomes := h.each(boxes, func(b *box) error {
 		if s := saves[b]; s != nil {
 			return s.err
@@ -224,7 +213,7 @@ func flushStopped(ctx context.Context, up *save.Upload, saves []*stopped) error 
 
 // stopAndAddLocked captures a sandbox and adds it to up, when writing has room for it. A capture that had to wait
 // would be written to the disk meanwhile, and read back.
-func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload, writing *semaphore.Weighted, how pause) (err error) {
+func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload, writing *window, how pause) (err error) {
 	b := s.box
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
@@ -241,21 +230,22 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload
 	if err := how.checkDue(b.record); err != nil {
 		return err
 	}
-	weight := int64(min(max(in.CaptureBytes()+in.WakeBytes(), leastWriting), writingBytes/2))
-	if err := writing.Acquire(ctx, weight); err != nil {
+	bytes := in.CaptureBytes() + in.WakeBytes()
+	leave, err := writing.enter(ctx, bytes)
+	if err != nil {
 		return err
 	}
-	giveWay := time.AfterFunc(slowCapture, func() { writing.Release(weight) })
+	giveWay := time.AfterFunc(slowCapture, leave)
 	s.capture, err = h.stop(ctx, in, how, in.Stop)
 	if !giveWay.Stop() {
 		if err != nil {
 			return err
 		}
-		if err := writing.Acquire(ctx, weight); err != nil {
+		if leave, err = writing.enter(ctx, bytes); err != nil {
 			return err
 		}
 	}
-	defer writing.Release(weight)
+	defer leave()
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -87,4 +88,12 @@ func (h *Host) finishPauseLocked(s *stopped) {
 		h.endLocked(s.box)
 		h.governor.Paused()
 	}
+}
+
+// endWave does once for a call what each of its groups would otherwise do.
+func (h *Host) endWave(ctx context.Context) {
+	if len(h.pausing) <= 1 {
+		go func() { _ = h.ledger.CloseLeftUploads(h.life, h.self) }() // or else a renewal does
+	}
+	h.witnessSoon(ctx, h.witnesses.saved.Load())
 }

@@ -20,7 +20,7 @@ func (h *Host) checkReadable(ctx context.Context, root snapshot.Root, needs stri
 	if err := cpuclass.Compatible(needs, h.self.Class); err != nil {
 		return api.Errorf(api.Incompatible, "%v", err)
 	}
-	if needs == "" || needs == cpuclass.WithLevel(needs, level.Two) { // with no needs it has no processes
+	if needsTell(needs) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readableTimeout)
@@ -31,6 +31,10 @@ func (h *Host) checkReadable(ctx context.Context, root snapshot.Root, needs stri
 	return nil
 }
 
+func needsTell(needs string) bool {
+	return needs == "" || needs == cpuclass.WithLevel(needs, level.Two) // with no needs it has no processes
+}
+
 // unreadableLocked is checkReadable for those of boxes that a resume would claim, all at once.
 func (h *Host) unreadableLocked(ctx context.Context, boxes []*box, req *api.HostBatch) map[*box]error {
 	if req.OrFilesOnly { // the start fails, and then does without the processes
@@ -39,8 +43,13 @@ func (h *Host) unreadableLocked(ctx context.Context, boxes []*box, req *api.Host
 	refusals := map[*box]error{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
+	met := map[string]bool{}
 	for _, b := range boxes {
 		if r := b.record; r != nil && !r.Destroyed && (r.Paused() || req.Recover && b.live.Load() == nil) {
+			if met[r.Needs] || needsTell(r.Needs) && h.checkReadable(ctx, r.Root, r.Needs) == nil {
+				met[r.Needs] = true
+				continue
+			}
 			all.Go(func() {
 				err := h.checkReadable(ctx, r.Root, r.Needs)
 				mu.Lock()

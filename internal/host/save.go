@@ -33,6 +33,10 @@ func (h uploadLedger) OpenUpload(ctx context.Context) (pack.UploadID, error) {
 }
 
 func (h uploadLedger) CloseUpload(id pack.UploadID) {
+	if len(h.pausing) > 1 { // endWave closes what no renewal has
+		h.self.CloseUploadLater(id)
+		return
+	}
 	go func() { _ = h.ledger.CloseUpload(h.life, h.self, id) }() // or else a renewal does
 }
 
@@ -73,9 +77,7 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 		if err := h.snapshotRefusal(); err != nil {
 			return err
 		}
-		snap := &ledger.Snapshot{ID: id, Sandbox: b.id, Home: h.self.ID, Created: began, Labels: map[string]string{}}
-		maps.Copy(snap.Labels, b.record.Labels)
-		maps.Copy(snap.Labels, req.Labels)
+		snap := &ledger.Snapshot{ID: id, Sandbox: b.id, Home: h.self.ID, Created: began, Labels: req.Labels}
 		if ttl := req.Ttl.AsDuration(); ttl > 0 {
 			snap.Expires = began.Add(ttl)
 		}
@@ -201,7 +203,11 @@ func (h *Host) publishLocked(ctx context.Context, b *box, capture *sandbox.Captu
 	timing.RunUs += tried.Sub(began).Microseconds() - timing.UploadUs
 
 	snap.NewBytes, snap.Untried = uint64(up.Bytes()), capture.Trial.Untried()
+	given := snap.Labels
 	err = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		snap.Labels = map[string]string{} // only now are the sandbox's known to be its latest
+		maps.Copy(snap.Labels, next.Labels)
+		maps.Copy(snap.Labels, given)
 		snap.Parent, snap.Spec, next.Line = next.Line, next.Spec, snap.ID
 		setSaved(next, snap.ID, snap.Root, snap.Needs)
 		next.Saved.Untried = snap.Untried
@@ -209,6 +215,8 @@ func (h *Host) publishLocked(ctx context.Context, b *box, capture *sandbox.Captu
 	})
 	if err == nil {
 		up.NoteClosed()
+	} else {
+		snap.Labels = given
 	}
 	timing.EtcdUs = time.Since(tried).Microseconds()
 	return err

@@ -11,7 +11,7 @@ import (
 )
 
 // A sandbox that has been parked reads its memory from scratch, also once a snapshot has put that in the store. So a chunk that is
-// damaged there is looked for, by its hash, in the sandbox's last save. See journal/bug-saved-memory-is-read-from-scratch.md.
+// damaged there is looked for, by its hash, in the sandbox's last save. See journal/bugs/saved-memory-is-read-from-scratch.md.
 
 const findCopyTimeout, savedCopiesLife = 10 * time.Second, time.Minute
 

@@ -28,8 +28,8 @@ const quickWitness = 200 * time.Millisecond
 
 // witnesses has one on its way at a time, for all who wait.
 type witnesses struct {
-	// covered is the revision up to which the store has one.
-	covered atomic.Int64
+	// covered is the revision up to which the store has one, and saved that of the latest save.
+	covered, saved atomic.Int64
 	// took is how long the last one took, in nanoseconds.
 	took  atomic.Int64
 	round singleflight.Group
@@ -40,26 +40,37 @@ type witnesses struct {
 
 // witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.
 func (h *Host) witness(ctx context.Context, rev int64) error {
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		for err == nil && h.witnesses.covered.Load() < rev {
-			_, err, _ = h.witnesses.round.Do("", func() (any, error) { return nil, h.storeWitness() })
-		}
-		done <- err
-	}()
 	defer phase.Enter(ctx, phase.Etcd)()
-	select {
-	case err := <-done:
-		if errors.Is(err, ledger.ErrDead) {
-			h.die(err)
+	for h.witnesses.covered.Load() < rev {
+		select {
+		case round := <-h.witnesses.round.DoChan("", func() (any, error) { return nil, h.storeWitness(rev) }):
+			if round.Err != nil {
+				return api.Errorf(api.Unavailable, "host %s cannot record its work in the store: %v", h.config.Name, round.Err)
+			}
+		case <-ctx.Done():
+			if h.life.Err() == nil {
+				go func() { _ = h.witness(h.life, rev) }() // nobody waits for it
+			}
+			return ctx.Err()
 		}
-		if err != nil {
-			return api.Errorf(api.Unavailable, "host %s cannot record its work in the store: %v", h.config.Name, err)
+	}
+	return nil
+}
+
+// noteSave is told of the records of each save that has landed.
+func (w *witnesses) noteSave(records []ledger.Record) {
+	for _, r := range records {
+		s, ok := r.(*ledger.Sandbox)
+		for was := w.saved.Load(); ok && was < s.Rev && !w.saved.CompareAndSwap(was, s.Rev); {
+			was = w.saved.Load()
 		}
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	}
+}
+
+// witnessSaves covers those whose call goes on, as a long pause does, or has given up.
+func (h *Host) witnessSaves() {
+	for sleep(h.life, savePatience) {
+		_ = h.witness(h.life, h.witnesses.saved.Load()) // the next round tries again
 	}
 }
 
@@ -112,12 +123,15 @@ func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) e
 	return h.awaitOtherEras(ctx)
 }
 
-func (h *Host) storeWitness() error {
+func (h *Host) storeWitness(since int64) error {
 	w, began := &h.witnesses, time.Now()
 	if err := h.checkStore(h.life, h.life); err != nil {
 		return err
 	}
-	next, rev, err := h.ledger.RaiseWitness(h.life, h.self)
+	next, rev, err := h.ledger.WitnessSince(h.life, h.self, since)
+	if errors.Is(err, ledger.ErrDead) {
+		h.die(err)
+	}
 	if err != nil {
 		return err
 	}
@@ -140,20 +154,20 @@ const wrongStoreProblem = "its store is not the one that the cluster last used; 
 // Nothing is written there before. It waits for the store only as long as listing lasts.
 func (h *Host) checkStore(ctx, listing context.Context) error {
 	for h.storeUnchecked.Load() {
-		before, err := h.ledger.GetMark(ctx)
+		before, err := h.ledger.GetStoreMark(ctx)
 		if err != nil {
 			return err
 		}
-		names, listErr := blob.Names(listing, h.config.Store, ledger.MarkPrefix)
+		names, listErr := blob.Names(listing, h.config.Store, ledger.StoreMarkPrefix)
 		if err := cmp.Or(h.ledger.NoticeRestore(ctx, append(names, h.keptWitness())), listErr); err != nil {
 			return err
 		}
-		if _, top := ledger.MarkCounts(names); top >= before.Stored {
+		if _, top := ledger.StoreMarkCounts(names); top >= before.Stored {
 			h.storeUnchecked.Store(false)
 			break
 		}
 		// A listing can miss both a mark that goes and the one that comes.
-		if after, err := h.ledger.GetMark(ctx); err != nil {
+		if after, err := h.ledger.GetStoreMark(ctx); err != nil {
 			return err
 		} else if after.Stored == before.Stored {
 			h.storeDiffered.Store(true)
@@ -167,18 +181,18 @@ func (h *Host) checkStore(ctx, listing context.Context) error {
 func (h *Host) recheckStore() {
 	ctx, cancel := context.WithTimeout(h.life, recheckTimeout)
 	defer cancel()
-	before, err := h.ledger.GetMark(ctx)
+	before, err := h.ledger.GetStoreMark(ctx)
 	if err != nil || before.Stored == 0 {
 		return
 	}
-	if _, err := h.config.Store.Get(ctx, ledger.MarkName(before.Stored), 0, 1); !errors.Is(err, blob.ErrNotFound) {
+	if _, err := h.config.Store.Get(ctx, ledger.StoreMarkName(before.Stored), 0, 1); !errors.Is(err, blob.ErrNotFound) {
 		return
 	}
-	names, err := blob.Names(ctx, h.config.Store, ledger.MarkPrefix)
-	if _, top := ledger.MarkCounts(names); err != nil || top >= before.Stored {
+	names, err := blob.Names(ctx, h.config.Store, ledger.StoreMarkPrefix)
+	if _, top := ledger.StoreMarkCounts(names); err != nil || top >= before.Stored {
 		return
 	}
-	if after, err := h.ledger.GetMark(ctx); err == nil && after.Count == before.Count && after.Stored == before.Stored {
+	if after, err := h.ledger.GetStoreMark(ctx); err == nil && after.Count == before.Count && after.Stored == before.Stored {
 		h.storeDiffered.Store(true)
 		h.storeUnchecked.Store(true)
 	}

@@ -23,14 +23,14 @@ func TestARunningHostNoticesThatTheClusterHasLeftItsStore(t *testing.T) {
 	check(err)
 	h := &Host{life: ctx, ledger: records, config: Config{Store: store}}
 	for count, isHere := range []bool{true, true, false, true} {
-		mark, err := records.GetMark(ctx)
+		mark, err := records.GetStoreMark(ctx)
 		check(err)
-		mark, err = records.RaiseMark(ctx, mark, uint64(count+1))
+		mark, err = records.RaiseStoreMark(ctx, mark, uint64(count+1))
 		check(err)
 		if isHere {
-			check(store.Put(ctx, ledger.MarkName(mark.Count), nil))
+			check(store.Put(ctx, ledger.StoreMarkName(mark.Count), nil))
 		}
-		check(records.ConfirmMark(ctx, mark))
+		check(records.ConfirmStoreMark(ctx, mark))
 		h.recheckStore()
 		if err := h.checkStore(ctx, ctx); (err == nil) != isHere {
 			t.Errorf("mark %d is in its store: %v, and a save gets %v", mark.Count, isHere, err)

@@ -72,6 +72,9 @@ func (r Registries) Pull(ctx context.Context, reference string, login *Login, st
 
 // A Remote is a registry's image, whose layers have not been fetched.
 type Remote struct {
+	// Manifest is the digest of its manifest.
+	Manifest string
+
 	ref   name.Reference
 	image v1.Image
 }
@@ -94,7 +97,11 @@ func (r Registries) Find(ctx context.Context, reference string, login *Login) (R
 		}
 	}
 	img, err := fetchImage(ref, remote.WithContext(ctx), remote.WithTransport(r.routeTo(ref.Context().RegistryStr())), auth)
-	return Remote{ref, pulledImage{img, ctx}}, whilePulling(ref, err)
+	var digest v1.Hash
+	if err == nil {
+		digest, err = img.Digest()
+	}
+	return Remote{digest.String(), ref, pulledImage{img, ctx}}, whilePulling(ref, err)
 }
 
 // Open is as Registries.Open.

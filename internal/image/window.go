@@ -47,6 +47,11 @@ func (l pulledLayer) Uncompressed() (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Decompress(l.ctx, blob)
+}
+
+// Decompress undoes gzip or zstd, and passes anything else on as it is.
+func Decompress(ctx context.Context, blob io.ReadCloser) (_ io.ReadCloser, err error) {
 	raw, memory := bufio.NewReader(blob), windows.Open()
 	plain := &releasing{Reader: raw, release: func() error {
 		memory.Close()
@@ -63,7 +68,7 @@ func (l pulledLayer) Uncompressed() (io.ReadCloser, error) {
 		window := min(max(first.WindowSize, usualWindow), 1<<62)
 		if err != nil {
 			err = api.Errorf(api.Invalid, "%v", err)
-		} else if err = memory.Take(l.ctx, int64(window)); err == nil {
+		} else if err = memory.Take(ctx, int64(window)); err == nil {
 			// With a concurrency of one it has no goroutine to end.
 			plain.Reader, err = zstd.NewReader(raw, zstd.WithDecoderMaxWindow(window), zstd.WithDecoderMaxMemory(window), zstd.WithDecoderConcurrency(1))
 		}

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -47,8 +45,8 @@ func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
 
 // marks is what the ledger and the store say of each other.
 type marks struct {
-	ledger.Mark
-	// names are those under ledger.MarkPrefix. inStore has the counts among them, and top the highest.
+	ledger.StoreMark
+	// names are those under ledger.StoreMarkPrefix. inStore has the counts among them, and top the highest.
 	names   []string
 	inStore []uint64
 	top     uint64
@@ -58,16 +56,16 @@ type marks struct {
 
 func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
 	// Both rise while this runs, so each is read before the one that it must not pass.
-	before, err := j.ledger.GetMark(ctx)
+	before, err := j.ledger.GetStoreMark(ctx)
 	if err != nil {
 		return m, err
 	}
 	m.stored = before.Stored
-	if m.names, err = blob.Names(ctx, j.store, ledger.MarkPrefix); err != nil {
+	if m.names, err = blob.Names(ctx, j.store, ledger.StoreMarkPrefix); err != nil {
 		return m, err
 	}
-	m.inStore, m.top = ledger.MarkCounts(m.names)
-	if m.Mark, err = j.ledger.GetMark(ctx); err == nil {
+	m.inStore, m.top = ledger.StoreMarkCounts(m.names)
+	if m.StoreMark, err = j.ledger.GetStoreMark(ctx); err == nil {
 		j.wrongStore.Store(m.isWrongStore())
 		j.markSeen.Store(m.isRightStore())
 	}
@@ -99,29 +97,24 @@ func (j *Janitor) checkMark(ctx context.Context) (marks, error) {
 // raiseMark raises the mark in the ledger and then in the store, and returns
 // the revision of the former.
 func (j *Janitor) raiseMark(ctx context.Context, m marks) (int64, error) {
-	raised, err := j.ledger.RaiseMark(ctx, m.Mark, max(m.Count, m.top)+1)
+	raised, err := j.ledger.RaiseStoreMark(ctx, m.StoreMark, max(m.Count, m.top)+1)
 	if err != nil {
 		return 0, err
 	}
-	if err := j.store.Put(ctx, ledger.MarkName(raised.Count), nil); err != nil {
+	if err := j.store.Put(ctx, ledger.StoreMarkName(raised.Count), nil); err != nil {
 		return 0, err
 	}
-	if err := j.ledger.ConfirmMark(ctx, raised); err != nil {
+	if err := j.ledger.ConfirmStoreMark(ctx, raised); err != nil {
 		return 0, err
 	}
 	for _, count := range m.inStore {
-		if err := j.store.Delete(ctx, ledger.MarkName(count)); err != nil {
+		if err := j.store.Delete(ctx, ledger.StoreMarkName(count)); err != nil {
 			return 0, err
 		}
 	}
 	// Each host leaves one, so there may be a thousand.
 	_, needless := ledger.Witnesses(m.names)
-	var deletions errgroup.Group
-	deletions.SetLimit(storeCalls)
-	for _, w := range needless {
-		deletions.Go(func() error { return j.store.Delete(ctx, w.Name()) })
-	}
-	return raised.Rev, deletions.Wait()
+	return raised.Rev, blob.DeleteAll(ctx, j.store, needless)
 }
 
 // safeRevision returns a revision from after the call began, such that a restore
@@ -145,7 +138,7 @@ func (j *Janitor) markNewStore() func(context.Context) error {
 		if marked {
 			return nil
 		}
-		m, err := j.ledger.GetMark(ctx)
+		m, err := j.ledger.GetStoreMark(ctx)
 		if err == nil && m.Stored == 0 && !m.Restored {
 			_, err = j.safeRevision(ctx)
 		}
@@ -175,7 +168,7 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left l
 // were read. If neither that upload nor any record holds the pack then, no
 // commit can ever refer to it again.
 func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResponse) (deleted listing, err error) {
-	first, err := j.ledger.GetMark(ctx)
+	first, err := j.ledger.GetStoreMark(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -231,7 +224,7 @@ func (j *Janitor) stopWithoutEtcd(ctx context.Context, stop func(error)) {
 		case <-time.After(recheckInterval):
 		}
 		asking, cancel := context.WithTimeout(ctx, ledger.DefaultTerm)
-		_, err := j.ledger.GetMark(asking)
+		_, err := j.ledger.GetStoreMark(asking)
 		if cancel(); err != nil {
 			stop(api.Errorf(api.Unavailable, "the collection was ended, as etcd does not answer: %v", err))
 			return
@@ -240,7 +233,7 @@ func (j *Janitor) stopWithoutEtcd(ctx context.Context, stop func(error)) {
 }
 
 // checkEra fails if etcd has been restored since first was read, even if fsck has accepted that.
-func (j *Janitor) checkEra(ctx context.Context, first ledger.Mark) error {
+func (j *Janitor) checkEra(ctx context.Context, first ledger.StoreMark) error {
 	m, err := j.checkMark(ctx)
 	if err == nil && m.Era() != first.Era() {
 		return errRestored

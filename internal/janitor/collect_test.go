@@ -20,7 +20,7 @@ import (
 
 func TestPacksThatArePutBackAfterARestoreAreKept(t *testing.T) {
 	memory, store := kvtest.New(), newBucket()
-	etcd := &swapped{memory}
+	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)
 	wanted := y.snapshot("wanted", y.image, map[string][]byte{"file": noise(1, 10<<10)})
 	y.settle()
@@ -36,7 +36,7 @@ func TestPacksThatArePutBackAfterARestoreAreKept(t *testing.T) {
 		t.Fatal("nothing was collected")
 	}
 
-	etcd.Store = backup
+	etcd.Store(backup)
 	wantNothingDeleted(t, y.Janitor, store, errRestored)
 	for name, data := range copies {
 		check(t, store.Put(y.ctx, name, data))

@@ -42,7 +42,7 @@ func (j *Janitor) compactInBackground(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	written, err := j.compactTogether(ctx, packs, time.Now().Add(-compactInterval))
+	written, err := j.compactTogether(ctx, packs, scope{before: time.Now().Add(-compactInterval)})
 	if written > 0 {
 		slog.Info("janitor: compacted", "written", written)
 	}
@@ -64,9 +64,16 @@ type compaction struct {
 	swapped int
 }
 
-// compact returns how much it wrote for records that it swapped. Unless before
-// is zero, it rewrites only those of packs that are older than that.
-func (j *Janitor) compact(ctx context.Context, packs listing, before time.Time, mine part) (uint64, error) {
+// A scope narrows a compaction. The zero one does not.
+type scope struct {
+	// Packs that are not older than before are left alone.
+	before time.Time
+	// wasteOnly leaves scattered roots as they are.
+	wasteOnly bool
+}
+
+// compact returns how much it wrote for records that it swapped.
+func (j *Janitor) compact(ctx context.Context, packs listing, within scope, mine part) (uint64, error) {
 	select {
 	case j.compacting <- struct{}{}:
 		defer func() { <-j.compacting }()
@@ -95,7 +102,7 @@ func (j *Janitor) compact(ctx context.Context, packs listing, before time.Time, 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go j.watchPaused(ctx, samplePaused(c.records), stop)
-	for _, w := range c.windows(packs, roots, before) {
+	for _, w := range c.windows(packs, roots, within) {
 		if err = c.step(ctx, w); err != nil {
 			break
 		}
@@ -176,7 +183,7 @@ func created(r ledger.Record) time.Time {
 
 // windows cuts the packs that records reach into windows, in the records' order,
 // which keeps relatives together.
-func (c *compaction) windows(packs listing, roots *ledger.Roots, before time.Time) (windows []window) {
+func (c *compaction) windows(packs listing, roots *ledger.Roots, within scope) (windows []window) {
 	seen := map[pack.ID]bool{}
 	room := int64(0)
 	for _, r := range c.records {
@@ -186,12 +193,12 @@ func (c *compaction) windows(packs listing, roots *ledger.Roots, before time.Tim
 				continue
 			}
 			if room < info.Size || windows == nil {
-				windows, room = append(windows, window{sizes: packs, pinned: roots.Packs, movable: map[pack.ID]bool{}}), windowBytes
+				windows, room = append(windows, window{sizes: packs, pinned: roots.Packs, movable: map[pack.ID]bool{}, wasteOnly: within.wasteOnly}), windowBytes
 			}
 			w := &windows[len(windows)-1]
 			w.packs, room, seen[id] = append(w.packs, id), room-info.Size, true
 			// More records may yet come from an open upload.
-			w.movable[id] = !roots.Uploads[id.Upload] && (before.IsZero() || info.Modified.Before(before))
+			w.movable[id] = !roots.Uploads[id.Upload] && (within.before.IsZero() || info.Modified.Before(within.before))
 		}
 	}
 	return windows

@@ -153,6 +153,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
 	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
+	every("runs", expiryInterval, 0, j.ifFirst(j.tendRuns()))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.chore(&j.forgetting, (&history{ledger: j.ledger}).checkedStep))
 	every("sweeping terms", historyInterval, 0, j.ifFirst(j.sweepTerms()))
@@ -253,36 +254,6 @@ func (j *Janitor) ifFirst(do func(context.Context) error) func(context.Context) 
 		}
 		return nil
 	}
-}
-
-// Collect runs one whole cycle of expiry, compaction and collection.
-func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.CollectResponse, error) {
-	if err := j.expire(ctx); err != nil {
-		return nil, err
-	}
-	if err := j.ledger.Tidy(ctx, j.clock); err != nil {
-		return nil, err
-	}
-	res := new(api.CollectResponse)
-	for round := 0; ; round++ {
-		// Collecting first makes room for compaction, and shows that the store is ours.
-		packs, err := j.collect(ctx, res)
-		if err != nil {
-			return nil, err
-		}
-		if round == maxCrampedCompactions || round == maxCompactions && j.config.Capacity == 0 {
-			break
-		}
-		written, err := j.compactTogether(ctx, packs, time.Time{})
-		if err != nil {
-			return nil, err
-		}
-		if written == 0 {
-			break
-		}
-		res.RewrittenBytes += written
-	}
-	return res, nil
 }
 
 // Measure implements api.Janitor.

@@ -200,9 +200,6 @@ func TestDiff(t *testing.T) {
 	}
 }
 
-// swapped is an etcd that can be replaced under its clients.
-type swapped struct{ kv.Store }
-
 func wantNothingDeleted(t *testing.T, j *Janitor, store *bucket, want error) {
 	t.Helper()
 	before := store.names("")
@@ -213,7 +210,7 @@ func wantNothingDeleted(t *testing.T, j *Janitor, store *bucket, want error) {
 
 func TestRestoredEtcdStopsCollectionUntilFsck(t *testing.T) {
 	memory, store := kvtest.New(), newBucket()
-	etcd := &swapped{memory}
+	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)
 	old := y.snapshot("old", y.image, map[string][]byte{"f": noise(1, 100)})
 	upload := must(y.ledger.OpenUpload(y.ctx, y.host))
@@ -222,7 +219,7 @@ func TestRestoredEtcdStopsCollectionUntilFsck(t *testing.T) {
 	y.snapshot("new", y.image, map[string][]byte{"f": noise(2, 100)})
 	y.settle()
 
-	etcd.Store = backup
+	etcd.Store(backup)
 	wantNothingDeleted(t, y.Janitor, store, errRestored)
 	if err := y.ledger.Commit(y.ctx, ledger.Commit{By: y.host, Upload: upload}); !errors.Is(err, ledger.ErrDead) {
 		t.Fatalf("an old incarnation committed: %v", err)
@@ -239,12 +236,12 @@ func TestRestoredEtcdStopsCollectionUntilFsck(t *testing.T) {
 
 func TestAHostNoticesARestoreThatTheMarkDoesNot(t *testing.T) {
 	memory, store := kvtest.New(), newBucket()
-	etcd := &swapped{memory}
+	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)
 	backup := memory.Backup()
 	check(t, y.ledger.Renew(y.ctx, y.host, nil))
 	y.snapshot("new", y.image, nil)
-	etcd.Store = backup
+	etcd.Store(backup)
 	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) {
 		t.Fatal(err)
 	}
@@ -252,10 +249,10 @@ func TestAHostNoticesARestoreThatTheMarkDoesNot(t *testing.T) {
 }
 
 func TestEmptyEtcdDeletesNothing(t *testing.T) {
-	etcd, store := &swapped{kvtest.New()}, newBucket()
+	etcd, store := kvtest.NewSwappable(kvtest.New()), newBucket()
 	y := newYard(t, etcd, blob.Prefixed(store, "old"))
-	etcd.Store = kvtest.New()
-	fresh := newJanitor(t, etcd.Store, newBucket())
+	etcd.Store(kvtest.New())
+	fresh := newJanitor(t, etcd.Load(), newBucket())
 	wantNothingDeleted(t, y.Janitor, store, ledger.ErrWrongCluster)
 	if _, err := y.Fsck(y.ctx, new(api.FsckRequest)); !errors.Is(err, ledger.ErrWrongCluster) || fresh.ledger.ClusterID() == y.ledger.ClusterID() {
 		t.Fatal(err)

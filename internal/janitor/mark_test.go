@@ -18,7 +18,7 @@ type overtaken struct {
 
 func (o *overtaken) List(ctx context.Context, prefix string, fn func(blob.Info) error) error {
 	return o.bucket.List(ctx, prefix, func(info blob.Info) error {
-		if meanwhile := o.meanwhile; prefix == ledger.MarkPrefix && meanwhile != nil {
+		if meanwhile := o.meanwhile; prefix == ledger.StoreMarkPrefix && meanwhile != nil {
 			o.meanwhile = nil
 			meanwhile()
 		}

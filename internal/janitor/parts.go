@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -46,27 +45,27 @@ func (j *Janitor) Compact(ctx context.Context, req *api.CompactRequest) (*api.Co
 	if err != nil {
 		return nil, err
 	}
-	var before time.Time
+	within := scope{wasteOnly: req.WasteOnly}
 	if req.Before != nil {
-		before = req.Before.AsTime()
+		within.before = req.Before.AsTime()
 	}
-	written, err := j.compact(ctx, packs, before, part{req.Part, req.Parts})
+	written, err := j.compact(ctx, packs, within, part{req.Part, req.Parts})
 	return &api.CompactResponse{WrittenBytes: written}, err
 }
 
 // compactTogether deals a large store out among the janitors, and returns what they wrote.
-func (j *Janitor) compactTogether(ctx context.Context, packs listing, before time.Time) (uint64, error) {
+func (j *Janitor) compactTogether(ctx context.Context, packs listing, within scope) (uint64, error) {
 	helpers := j.helpers(packs.bytes())
 	if helpers == nil {
-		return j.compact(ctx, packs, before, part{})
+		return j.compact(ctx, packs, within, part{})
 	}
 	var written atomic.Uint64
 	var all errgroup.Group
 	for i, address := range helpers {
 		all.Go(func() error {
-			req := &api.CompactRequest{Part: uint32(i), Parts: uint32(len(helpers))}
-			if !before.IsZero() {
-				req.Before = timestamppb.New(before)
+			req := &api.CompactRequest{Part: uint32(i), Parts: uint32(len(helpers)), WasteOnly: within.wasteOnly}
+			if !within.before.IsZero() {
+				req.Before = timestamppb.New(within.before)
 			}
 			res, err := j.config.Janitors(address).Compact(ctx, req)
 			if api.KindOf(err) == api.Unavailable && ctx.Err() == nil {

@@ -30,6 +30,7 @@ type window struct {
 	sizes listing
 	// movable packs may be rewritten. Doing so frees those that are not pinned.
 	movable, pinned map[pack.ID]bool
+	wasteOnly       bool
 }
 
 // promising reports whether a survey, which reads every node, could find work.
@@ -45,10 +46,10 @@ func (w window) promising(records []ledger.Record) bool {
 		slices.ContainsFunc(records, func(r ledger.Record) bool { return len(w.small(r)) >= scatteredPacks })
 }
 
-// small returns the small packs of r that may be moved.
+// small returns the small packs of r that may be gathered.
 func (w window) small(r ledger.Record) []pack.ID {
 	return slices.DeleteFunc(slices.Clone(ledger.RootOf(r).Packs), func(id pack.ID) bool {
-		return !w.movable[id] || w.sizes[id].Size >= smallPack
+		return w.wasteOnly || !w.movable[id] || w.sizes[id].Size >= smallPack
 	})
 }
 

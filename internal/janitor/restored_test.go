@@ -13,7 +13,7 @@ import (
 // The same backup is restored twice, and each time a host is the first to start.
 func TestNoGenerationIsUsedAgainAfterARestore(t *testing.T) {
 	memory, store := kvtest.New(), newBucket()
-	etcd := &swapped{memory}
+	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)
 	children, _, err := y.ledger.Fork(y.ctx, "key", y.snapshot("task", y.image, nil), []*ledger.Sandbox{{}, {Incarnation: y.host.ID}})
 	check(t, err)
@@ -22,9 +22,9 @@ func TestNoGenerationIsUsedAgainAfterARestore(t *testing.T) {
 
 	seen := uint64(100)
 	for range 2 {
-		etcd.Store = backup.Backup()
+		etcd.Store(backup.Backup())
 		l := must(ledger.OpenStore(y.ctx, etcd))
-		check(t, l.NoticeRestore(y.ctx, store.names(ledger.MarkPrefix)))
+		check(t, l.NoticeRestore(y.ctx, store.names(ledger.StoreMarkPrefix)))
 		must(l.Register(y.ctx, ledger.Member{Name: "new", Role: ledger.Host}))
 		var now uint64
 		for _, child := range children {
@@ -46,7 +46,7 @@ func (y *yard) witness() {
 // Each backup but the first is from before an fsck has cleared the restore before it.
 func TestAWitnessShowsARestoreOnce(t *testing.T) {
 	memory, store := kvtest.New(), newBucket()
-	etcd := &swapped{memory}
+	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)
 	children, _, err := y.ledger.Fork(y.ctx, "key", y.image, []*ledger.Sandbox{{}})
 	check(t, err)
@@ -63,7 +63,8 @@ func TestAWitnessShowsARestoreOnce(t *testing.T) {
 		if now := generation(); now != seen {
 			t.Fatalf("round %d: with no restore, generation %d became %d", round, seen, now)
 		}
-		etcd.Store, memory = backup, backup
+		etcd.Store(backup)
+		memory = backup
 		wantNothingDeleted(t, y.Janitor, store, errRestored)
 		now := generation()
 		if now <= seen {
@@ -73,7 +74,7 @@ func TestAWitnessShowsARestoreOnce(t *testing.T) {
 	}
 	must(y.Fsck(y.ctx, new(api.FsckRequest)))
 	y.settle()
-	if left := store.names(ledger.MarkPrefix); len(left) != 2 || generation() != seen {
+	if left := store.names(ledger.StoreMarkPrefix); len(left) != 2 || generation() != seen {
 		t.Errorf("the store has %v, and generation %d became %d", left, seen, generation())
 	}
 }
@@ -81,12 +82,12 @@ func TestAWitnessShowsARestoreOnce(t *testing.T) {
 // No renewal lies between the backup and the restore.
 func TestAHostThatOutlivesARestoreMissesItsWitness(t *testing.T) {
 	memory, store := kvtest.New(), newBucket()
-	etcd := &swapped{memory}
+	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)
 	backup := memory.Backup()
 	y.witness()
-	etcd.Store = backup
-	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) || !must(y.ledger.GetMark(y.ctx)).Restored {
+	etcd.Store(backup)
+	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) || !must(y.ledger.GetStoreMark(y.ctx)).Restored {
 		t.Fatal(err)
 	}
 }

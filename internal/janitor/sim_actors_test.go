@@ -251,6 +251,7 @@ func (h *simHost) save(ctx context.Context, pause bool) error {
 // commit tells the checker what it tries, and what is acknowledged.
 func (h *simHost) commit(ctx context.Context, c ledger.Commit) error {
 	h.locked(func() { h.attempt(c) })
+	c.Witness = true
 	err := h.ledger.Commit(ctx, c)
 	if err == nil {
 		h.locked(func() { h.acknowledge(c) })
@@ -407,7 +408,7 @@ func runJanitor(p *process) {
 				if err != nil {
 					return err
 				}
-				written, err := j.compact(ctx, packs, time.Time{}, part{})
+				written, err := j.compact(ctx, packs, scope{}, part{})
 				if err == nil && written == 0 {
 					return errIdle
 				}

@@ -101,8 +101,9 @@ func runHostOfGroups(p *process) {
 
 // commitEach is as a real host's: it waits for each outcome, and dies without one.
 func (h *simHost) commitEach(commits []ledger.Commit, then func(*ledger.Sandbox, error)) error {
-	for _, c := range commits {
+	for i, c := range commits {
 		h.locked(func() { h.attempt(c) })
+		commits[i].Witness = true
 	}
 	errs := h.ledger.CommitEach(h.ctx, commits)
 	for i, err := range errs {

@@ -20,6 +20,8 @@ type change struct {
 	bytes int
 	// members is what it does in groups. Such a change is sent only as part of a bundle.
 	members []*memberEdit
+	// witness, if set, is given a Witness by the same transaction, if it still may have one.
+	witness *Incarnation
 }
 
 // opBytes is more than an operation's framing takes.
@@ -49,8 +51,11 @@ func (c *change) delete(key string) {
 	c.bytes += len(key) + opBytes
 }
 
-// write adds other's writes and hints.
+// write adds other's writes, hints and witness.
 func (c *change) write(other *change) {
+	if other.witness != nil {
+		c.witness = other.witness
+	}
 	for _, op := range other.writes {
 		c.writes, c.bytes = append(c.writes, op), c.bytes+len(op.Key)+len(op.Value)+opBytes
 	}

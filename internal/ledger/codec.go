@@ -148,7 +148,7 @@ func (s *Sandbox) fields() *recordpb.Sandbox {
 		Failed: s.Failed, Destroyed: s.Destroyed, Displaced: s.Displaced, Saved: s.Saved, LastKey: s.LastKey,
 		PauseKey: s.PauseKey, ResumeKey: s.ResumeKey, OnHold: s.OnHold, IdleKeys: s.earlierKeys, Starting: s.Starting, OpenFileBytes: s.OpenFileBytes,
 		FromBackup: s.FromBackup, Lapsed: s.lapsed, RunsOnRoot: slices.Equal(s.Running, s.Root.Packs),
-		AskedAt: encodeTime(s.AskedAt),
+		AskedAt: encodeTime(s.AskedAt), OwnLabels: s.ownLabels,
 	}
 	if !m.RunsOnRoot {
 		m.Running = encodePacks(s.Running)
@@ -186,13 +186,13 @@ func sandboxOf(p kv.Pair, m *recordpb.Sandbox, root snapshot.Root) (*Sandbox, er
 		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation,
 		Failed: m.Failed, Destroyed: m.Destroyed, Displaced: m.Displaced, Saved: m.Saved, LastKey: m.LastKey, Running: running,
 		FromBackup: m.FromBackup, lapsed: m.Lapsed, PauseKey: m.PauseKey, ResumeKey: m.ResumeKey, OnHold: m.OnHold, earlierKeys: m.IdleKeys, bytes: int64(len(p.Value)), Starting: m.Starting, OpenFileBytes: m.OpenFileBytes,
-		AskedAt: decodeTime(m.AskedAt),
+		AskedAt: decodeTime(m.AskedAt), ownLabels: m.OwnLabels,
 	}, nil
 }
 
 func (s *Snapshot) encode() ([]byte, error) {
 	return marshal(&recordpb.Snapshot{
-		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec, Labels: s.Labels,
+		Root: encodeRoot(s.Root), Needs: s.Needs, Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Created: encodeTime(s.Created), Expires: encodeTime(s.Expires),
 		Parent: s.Parent, Sandbox: s.Sandbox, NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes, Home: string(s.Home),
 		Untried: s.Untried,
@@ -219,7 +219,8 @@ func decodeSnapshot(p kv.Pair) (*Snapshot, error) {
 }
 
 func (i *Image) encode() ([]byte, error) {
-	return (&Snapshot{Root: i.Root, Needs: i.Needs, Spec: i.Spec, Created: i.Created, LogicalBytes: i.LogicalBytes}).encode()
+	// An image's parent is its manifest in a registry.
+	return (&Snapshot{Root: i.Root, Needs: i.Needs, Spec: i.Spec, Created: i.Created, LogicalBytes: i.LogicalBytes, Parent: i.Manifest}).encode()
 }
 
 func decodeImage(p kv.Pair) (*Image, error) {
@@ -228,6 +229,7 @@ func decodeImage(p kv.Pair) (*Image, error) {
 		return nil, err
 	}
 	i := &Image{Name: strings.TrimPrefix(p.Key, imagePrefix), Root: s.Root, Needs: s.Needs, Spec: s.Spec, Created: s.Created, LogicalBytes: s.LogicalBytes}
+	i.Manifest = s.Parent
 	i.landed(p.Rev)
 	return i, nil
 }

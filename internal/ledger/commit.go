@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +43,8 @@ type Commit struct {
 	Upload pack.UploadID
 	// CloseUpload closes Upload, if the commit succeeds.
 	CloseUpload bool
+	// Witness spares By's next WitnessSince its transaction. Set it only where RaiseWitness may be called.
+	Witness bool
 	// Once, if set, is a name from DeriveID. For KeyMemory, any other commit with it fails with ErrRepeated.
 	Once string
 	// Holders are not changed, but lend their packs.
@@ -133,6 +134,9 @@ func (c *Commit) change() (*change, error) {
 	if c.By != nil {
 		ch.requireLive(c.By.ID)
 	}
+	if c.Witness {
+		ch.witness = c.By
+	}
 	if c.Upload != (pack.UploadID{}) {
 		if c.By == nil {
 			return nil, invalid("an upload without its incarnation")
@@ -201,8 +205,8 @@ func (c *Commit) put(ch *change, r Record, held map[pack.ID]bool) error {
 		return ch.putRecord(r)
 	}
 	m.next = m.record.rewritten()
-	err := m.alone.putAlone(*m.next)
-	ch.bytes += m.alone.bytes
+	bytes, err := m.bytesAlone()
+	ch.bytes += bytes
 	return err
 }
 
@@ -232,8 +236,10 @@ func (c *Commit) checkSandbox(ch *change, s *Sandbox) error {
 	moves := s.Incarnation != was.Incarnation
 	foreign := !was.Paused() && was.Incarnation != by
 	switch {
-	case !maps.Equal(s.Labels, was.Labels):
-		return invalid("%v: labels cannot change", s)
+	case !s.labelsAreIndexed(was):
+		return invalid("%v: labels change only by an update", s)
+	case len(s.Labels) > max(len(was.Labels), MaxLabels/2): // a snapshot may add as many
+		return invalid("%v can have at most %d labels", s, MaxLabels/2)
 	case s.Epoch < was.Epoch || s.Generation < was.Generation:
 		return invalid("%v: epoch and generation cannot fall", s)
 	case was.Destroyed && (!s.Destroyed || moves), s.Destroyed && s.Paused():

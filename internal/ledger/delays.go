@@ -11,7 +11,7 @@ import (
 )
 
 // A batch by label that keeps finding new sandboxes asks all gateways to delay the forks that make them. That is advice,
-// on which nothing but the batch's end depends (journal/bug-pause-misses-forks.md).
+// on which nothing but the batch's end depends (journal/bugs/pause-misses-forks.md).
 const (
 	// DelayPoll is how long a gateway may take to hear of a delay, or of its end.
 	DelayPoll = 250 * time.Millisecond

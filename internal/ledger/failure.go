@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -31,6 +32,8 @@ func (s *Sandbox) Lost(why string) error {
 	state := s.Saved.GetSnapshot()
 	if s.Saved.GetFilesOnly() {
 		state = "its last saved files, with no processes"
+	} else if state == "" && s.Spec.GetSaveEvery().AsDuration() > 0 {
+		state = "its state of " + s.Saved.GetAt().AsTime().Format(time.RFC3339)
 	} else if state == "" {
 		state = "its last pause"
 	}

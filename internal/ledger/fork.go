@@ -170,14 +170,15 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int, inGr
 	}
 	now := time.Now()
 	var first Sandbox
-	switch was := source.stored().(type) {
+	switch was := originOf(source).stored().(type) {
 	case *Snapshot:
-		first = Sandbox{Root: was.Root, Needs: was.Needs, Parent: was.ID, Saved: &api.Saved{Snapshot: was.ID, At: timestamp(was.Created)}}
+		first = Sandbox{Needs: was.Needs, Parent: was.ID, Saved: &api.Saved{Snapshot: was.ID, At: timestamp(was.Created)}}
 	case *Image:
-		first = Sandbox{Root: was.Root, Needs: was.Needs, Saved: &api.Saved{Snapshot: was.Name, At: timestamp(was.Created)}}
+		first = Sandbox{Needs: was.Needs, Saved: &api.Saved{Snapshot: was.Name, At: timestamp(was.Created)}}
 	default:
 		return nil, invalid("a fork's source must be a snapshot or an image that was read from the ledger")
 	}
+	first.Root = *RootOf(source.stored())
 	first.Saved.Digest = first.Root.Digest().String()
 
 	f := &fork{family: familyName(key), source: source}
@@ -208,7 +209,7 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int, inGr
 	if len(labels) > MaxLabels {
 		return nil, invalid("a fork can have at most %d labels", MaxLabels)
 	}
-	f.receipt = &recordpb.Family{Source: source.String(), Count: uint32(len(children)), Labels: slices.Sorted(maps.Keys(labels))}
+	f.receipt = &recordpb.Family{Source: originOf(source).String(), Count: uint32(len(children)), Labels: slices.Sorted(maps.Keys(labels))}
 	return f, nil
 }
 

@@ -42,6 +42,14 @@ type group struct {
 type groupRef struct {
 	name   string
 	latest atomic.Pointer[kv.Pair]
+	// read is kept until the first write.
+	read atomic.Pointer[decodedGroup]
+}
+
+// A decodedGroup has members that no caller holds, and so never change.
+type decodedGroup struct {
+	kv.Pair
+	group
 }
 
 func isGroup(name string) bool { return strings.HasSuffix(name, groupMark) }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -40,7 +41,7 @@ func hasPack(sorted []pack.ID, id pack.ID) bool {
 func (g *group) encode() (value []byte, light bool, err error) {
 	common := g.commonPacks()
 	m, largest := &recordpb.Group{Packs: encodePacks(common)}, 0
-	var last []byte
+	var last, shared []byte
 	var extra []pack.ID
 	for i, s := range g.members {
 		if i == 0 || !slices.Equal(s.Root.Packs, g.members[i-1].Root.Packs) {
@@ -50,8 +51,14 @@ func (g *group) encode() (value []byte, light bool, err error) {
 		own := &recordpb.Sibling{
 			Root: encodeRoot(snapshot.Root{Manifest: s.Root.Manifest, Packs: extra}), Saved: fields.Saved, Expires: fields.Expires, Rev: s.Rev, LifeRev: s.lifeRev,
 		}
-		fields.Saved, fields.Expires = nil, 0
-		kind, err := appendMessage(nil, fields)
+		// Maps are slow to encode, and the parts of a message can be joined.
+		if i == 0 || s.Spec != g.members[i-1].Spec || !maps.Equal(s.Labels, g.members[i-1].Labels) {
+			if shared, err = appendMessage(nil, &recordpb.Sandbox{Spec: s.Spec, Labels: s.Labels}); err != nil {
+				return nil, false, err
+			}
+		}
+		fields.Saved, fields.Expires, fields.Spec, fields.Labels = nil, 0, nil, nil
+		kind, err := appendMessage(slices.Clip(shared), fields)
 		if err != nil {
 			return nil, false, err
 		}
@@ -103,6 +110,12 @@ func decodeGroup(p kv.Pair) (*group, error) {
 	ref := &groupRef{name: g.name}
 	ref.latest.Store(&p)
 	g.weight, g.members = int(m.Weight), make([]*Sandbox, len(m.Owns))
+	read := &decodedGroup{p, group{g.name, make([]*Sandbox, len(m.Owns)), g.weight}}
+	ref.read.Store(read)
+	largestKind := 0
+	for _, kind := range m.Kinds {
+		largestKind = max(largestKind, len(kind))
+	}
 	for i, data := range m.Owns {
 		var s *Sandbox
 		if i > 0 && len(data) == 0 {
@@ -114,8 +127,9 @@ func decodeGroup(p kv.Pair) (*group, error) {
 		if last, _ := childNumber(g.name); int(m.Numbers[i])|(GroupSize-1) != last || i > 0 && m.Numbers[i] <= m.Numbers[i-1] {
 			return nil, damaged(p, "bad member")
 		}
+		s.fieldBytes = max(s.fieldBytes, largestKind+len(data))
 		s.landed(s.Rev)
-		g.members[i] = s
+		g.members[i], read.members[i] = s, s.was
 	}
 	return g, nil
 }

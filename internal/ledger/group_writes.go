@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -20,9 +22,22 @@ type memberEdit struct {
 	record    *Sandbox
 	was, next *Sandbox
 	deletes   bool
-	// alone is the writes that take next out of the group, if leaves is set.
-	alone  change
+	// leaves takes next out of the group.
 	leaves bool
+}
+
+// bytesAlone is about what the member takes if it leaves. It is encoded only if it may have grown much.
+func (m *memberEdit) bytesAlone() (int, error) {
+	const packBytes, keysAndIndexes, small = 14, 384, 4 << 10
+	was, next := m.was, m.next
+	guess := was.fieldBytes + keysAndIndexes + packBytes*(len(next.Root.Packs)+len(next.Running)) + len(next.Saved.GetUntried())
+	if was.fieldBytes > 0 && guess <= small && next.Spec == was.Spec && next.Failed == nil && maps.Equal(next.Labels, was.Labels) {
+		return guess, nil
+	}
+	var alone change
+	m.record.fieldBytes = 0
+	err := alone.putAlone(*next)
+	return alone.bytes, err
 }
 
 // errGroupChanged is the refusal of a group's guard, which verdict turns into a *newerGroup.
@@ -226,9 +241,17 @@ func (g *group) indexOf(id string) int {
 	return slices.IndexFunc(g.members, func(s *Sandbox) bool { return s.ID == id })
 }
 
+// decode is decodeGroup, unless its members were read from that very pair.
+func (b *bundle) decode(p kv.Pair) (*group, error) {
+	if read := b.requests[0].members[0].was.group.read.Swap(nil); read != nil && read.Key == p.Key && read.Rev == p.Rev && bytes.Equal(read.Value, p.Value) {
+		return &read.group, nil
+	}
+	return decodeGroup(p)
+}
+
 // change first fails, and drops, the requests whose members have changed.
 func (b *bundle) change() (*change, error) {
-	groups, err := decodeAll(b.versions, decodeGroup)
+	groups, err := decodeAll(b.versions, b.decode)
 	if err != nil {
 		return nil, err
 	}
@@ -292,7 +315,11 @@ func (c *change) editGroup(was *group, edits []*memberEdit) error {
 	c.putGroup(was, now, value)
 	for _, m := range edits {
 		if m.leaves {
-			c.write(&m.alone)
+			var alone change
+			if err := alone.putAlone(*m.next); err != nil {
+				return err
+			}
+			c.write(&alone)
 		}
 	}
 	return nil

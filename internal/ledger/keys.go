@@ -25,7 +25,7 @@ const (
 	// A family is the children of one fork, whose ids start with its name.
 	// Labels are indexed by family, which makes a fork 16 times cheaper.
 	familyPrefix      = "fy/f/" // + family
-	familyLabelPrefix = "fy/l/" // + label hash + family: its size
+	familyLabelPrefix = "fy/l/" // + label hash + family: its size; or + id (labels.go)
 	shrunkPrefix      = "fy/x/" // + family: it may be empty now
 	forgetPrefix      = "fy/r/" // + time + family: it is empty, and can go then
 
@@ -51,10 +51,12 @@ const (
 	lanePrefix        = "fy/w/" // + a random name
 
 	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
+	runPrefix  = "fy/run/"  // + the hash of a name: its lease
 
 	clusterKey    = "fy/cluster"
 	levelKey      = "fy/level"  // absent at level 1
 	rosterKey     = "fy/roster" // put whenever a member record may have changed
+	imagesKey     = "fy/images" // put with any image, from level 2 on
 	capacityKey   = "fy/capacity"
 	usageKey      = "fy/usage"
 	agesKey       = "fy/ages"
@@ -100,10 +102,12 @@ func Family(id string) string { return id[:min(len(id), nameLen)] }
 func labelHashes(labels map[string]string) []string {
 	hashes := make([]string, 0, len(labels))
 	for _, name := range slices.Sorted(maps.Keys(labels)) {
-		hashes = append(hashes, DeriveID("label", name, labels[name]))
+		hashes = append(hashes, labelHash(name, labels[name]))
 	}
 	return hashes
 }
+
+func labelHash(name, value string) string { return DeriveID("label", name, value) }
 
 // timeKey rounds up, so that nothing is due early.
 func timeKey(t time.Time) string {

@@ -43,12 +43,18 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 		}
 	}
 	ln.batch, ln.used = ln.batch+1, time.Now()
-	res, unsure, err := l.sendUntilAnswered(ctx, ln.txn(batch))
+	txn, witness := ln.txn(batch), witnessOf(batch)
+	if witness != nil {
+		txn.Then = append(txn.Then, witness.raise()...)
+	}
+	res, unsure, err := l.sendUntilAnswered(ctx, txn)
 	if err != nil {
 		return err
 	}
 	if res.Succeeded {
-		ln.rev = res.Rev
+		if ln.rev = res.Rev; witness != nil {
+			witness.noteRaise(res)
+		}
 		for i, r := range batch {
 			r.rev = res.Rev
 			if nested := res.Replies[i].Nested; !nested.Succeeded {

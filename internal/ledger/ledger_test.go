@@ -284,7 +284,7 @@ func testForkHappensOncePerKey(t *testing.T, setUp func(testing.TB) *fixture) {
 			t.Fatalf("after destroying them: repeated %v, %v, %d records", repeated, err, f.count(sandboxPrefix))
 		}
 		wantErr(t, "tidying much later", f.Tidy(f.ctx, kvtest.At(time.Now().Add(2*ForkMemory))), nil)
-		if left := f.count("fy/") - f.count(lanePrefix); left != 7 { // cluster, level, bar, roster, image, and b's two
+		if left := f.count("fy/") - f.count(lanePrefix); left != 8 { // cluster, level, bar, roster, the image and its stamp, and b's two
 			t.Fatalf("%d keys are left", left)
 		}
 	}
@@ -413,8 +413,8 @@ func TestEmbeddedKeepsRecords(t *testing.T) {
 	for range 2 {
 		server := must(embedded.Start(t.Context(), embedded.Config{Dir: dir}))
 		l := must(Open(t.Context(), Config{Endpoints: server.Endpoints()}))
-		mark := must(l.GetMark(t.Context()))
-		if must(l.RaiseMark(t.Context(), mark, mark.Count+1)); mark.Moved {
+		mark := must(l.GetStoreMark(t.Context()))
+		if must(l.RaiseStoreMark(t.Context(), mark, mark.Count+1)); mark.Moved {
 			t.Error("a restart looks like a restore")
 		}
 		clusters = append(clusters, l.ClusterID())

@@ -51,7 +51,7 @@ func TestABuildBelowTheClustersLevelDoesNothing(t *testing.T) {
 	must(etcd.Txn(ctx, kv.Txn{Then: []kv.Op{kv.Put(clusterKey, fmt.Append(nil, running.ClusterID(), barSeparator, level.Top+1))}}))
 	_, registering := running.Register(ctx, Member{Name: "a", Role: Janitor})
 	_, reading := running.ReadRoots(ctx, 0, nil)
-	_, marking := running.GetMark(ctx)
+	_, marking := running.GetStoreMark(ctx)
 	_, opening := OpenStore(ctx, etcd)
 	for _, err := range []error{registering, reading, marking, opening} {
 		if !errors.Is(err, ErrTooOld) {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,7 +61,10 @@ type Incarnation struct {
 	beats int64
 	// witnessed is the count of its last Witness.
 	witnessed int64
-	// abandoned has uploads that could not be closed, for Renew to close.
+	// raised is the last one, and raisedAt its revision. That is zero after a raise has been refused.
+	raised   Witness
+	raisedAt int64
+	// abandoned has uploads for Renew to close.
 	abandoned []pack.UploadID
 	// capped says that the store had a capacity at its last Reserve.
 	capped atomic.Bool
@@ -100,6 +102,8 @@ type Status struct {
 	Heard time.Time
 
 	rev int64
+	// seen is when a Members view first had it.
+	seen time.Time
 }
 
 func (m Member) encode(dead bool) ([]byte, error) {
@@ -184,9 +188,7 @@ func (l *Ledger) KeepRenewing(ctx context.Context, inc *Incarnation, begin func(
 
 func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, timeout func(try int) time.Duration) error {
 	key := beatPrefix + string(inc.ID)
-	inc.mu.Lock()
-	abandoned := slices.Clone(inc.abandoned[:min(len(inc.abandoned), kv.MaxOps/2)])
-	inc.mu.Unlock()
+	abandoned, deletions := inc.leftUploads()
 
 	// It takes no lane, so nothing queues before it. Landing late or twice only
 	// makes inc look alive for longer.
@@ -195,9 +197,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey)},
 		Else: []kv.Op{kv.Get(key).Keys()},
 	}
-	for _, id := range abandoned {
-		txn.Then = append(txn.Then, kv.Delete(uploadKey(inc.ID, id)))
-	}
+	txn.Then = append(txn.Then, deletions...)
 	res, err := l.retryWithin(ctx, txn, timeout)
 	if err != nil {
 		return err
@@ -206,10 +206,10 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		return l.forgotten(ctx, inc, res.Replies[0].One())
 	}
 	l.noteLevel(res.Replies[2].One())
+	inc.noteClosed(abandoned)
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
 	inc.beats = max(inc.beats, res.Replies[1].One().Version)
-	inc.abandoned = slices.DeleteFunc(inc.abandoned, func(id pack.UploadID) bool { return slices.Contains(abandoned, id) })
 	return nil
 }
 

@@ -17,8 +17,8 @@ import (
 // nested with its own guards.
 const (
 	maxLanes = 4
-	// maxBatch leaves room for the lane's put, which goes with the hints.
-	maxBatch = kv.MaxNested - 1
+	// maxBatch leaves room for the lane's put, which goes with the hints, and for a witness.
+	maxBatch = kv.MaxNested - 1 - witnessOps
 	// maxBytes stays well under etcd's default request size of 1.5 MiB.
 	maxBytes = 1 << 20
 )
@@ -58,8 +58,10 @@ type lanes struct {
 
 	mu    sync.Mutex
 	queue []*request
-	idle  []*lane
-	busy  int
+	// riders join the queue with the next request.
+	riders []*request
+	idle   []*lane
+	busy   int
 
 	// window is zero for no limit, and flying counts against it.
 	window, flying int
@@ -71,8 +73,32 @@ type lanes struct {
 
 // apply makes c exactly once or not at all, and returns the revision.
 func (l *Ledger) apply(ctx context.Context, c *change) (int64, error) {
+	if ctx.Value(unhurriedKey{}) != nil {
+		return l.ride(ctx, c)
+	}
 	requests := l.submit(ctx, c)
 	return l.wait(requests[0])
+}
+
+// riderWait is how long an unhurried change waits for another's transaction.
+const riderWait = 500 * time.Millisecond
+
+type unhurriedKey struct{}
+
+// Unhurried is for an OpenUpload that nobody waits for. It then shares the process's next transaction, if that comes soon.
+func Unhurried(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unhurriedKey{}, true)
+}
+
+func (l *Ledger) ride(ctx context.Context, c *change) (int64, error) {
+	c.bytes = 0 // it must not fill a window, and so go alone
+	q, r := &l.lanes, &request{change: c, ctx: ctx, done: make(chan struct{})}
+	q.mu.Lock()
+	q.riders = append(q.riders, r)
+	q.mu.Unlock()
+	timer := time.AfterFunc(riderWait, func() { l.enqueue(nil) })
+	defer timer.Stop()
+	return l.wait(r)
 }
 
 // applyEach is apply for many changes that have nothing to do with each other.
@@ -89,7 +115,9 @@ func (l *Ledger) submit(ctx context.Context, changes ...*change) []*request {
 	for i, c := range changes {
 		requests[i] = &request{change: c, ctx: ctx, done: make(chan struct{})}
 	}
-	l.enqueue(requests)
+	if len(requests) > 0 { // or riders would go alone
+		l.enqueue(requests)
+	}
 	return requests
 }
 
@@ -97,6 +125,7 @@ func (l *Ledger) enqueue(requests []*request) {
 	q := &l.lanes
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.queue, q.riders = append(q.queue, q.riders...), nil
 	for _, r := range requests {
 		if len(r.guards) > kv.MaxNestedCmps || len(r.writes) > kv.MaxNestedWrites || r.bytes > maxBytes {
 			r.dropLocked(invalid("too large for one transaction: %d guards, %d writes, %d bytes", len(r.guards), len(r.writes), r.bytes))

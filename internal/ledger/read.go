@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,9 @@ const (
 	MaxPage     = 10000
 )
 
+// familiesAtOnce is how many one read of a listing takes. A page's reads go side by side, as they set the pace of a batch by label.
+const familiesAtOnce = 96
+
 // hostReads is how many records a host reads at a time, single ones aside. A preemption reaches all hosts at once, and
 // their renewals would wait while etcd read every record for them.
 const hostReads = 32
@@ -26,6 +30,7 @@ const hostReads = 32
 // each record to visit with the index of its read, unless its fork is pending
 // at the same revision.
 func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op int, s *Sandbox)) ([]kv.Reply, error) {
+	asked := time.Now()
 	res, err := l.read(ctx, append(slices.Clip(ops), kv.Prefix(pendingPrefix).Keys())...)
 	if err != nil {
 		return nil, err
@@ -40,8 +45,9 @@ func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op i
 			if err != nil {
 				return nil, err
 			}
+			from := &source{p, asked}
 			for _, s := range all {
-				if !hidden[Family(s.ID)] {
+				if s.source = from; !hidden[Family(s.ID)] {
 					visit(i, s)
 				}
 			}
@@ -200,24 +206,28 @@ func (l *Ledger) ListWithTombstones(ctx context.Context, labels map[string]strin
 
 func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, page string, limit int, tombstones bool) (found []*Sandbox, next string, err error) {
 	limit = pageSize(limit)
-	index := ""
+	var index familyIndex
 	if len(labels) > 0 {
-		if index, err = l.rarest(ctx, familyLabelPrefix, labels); err != nil {
+		if index.prefix, err = l.rarest(ctx, familyLabelPrefix, labels); err != nil {
 			return nil, "", err
 		}
 	}
 	// Without an index, how many sandboxes a key holds is learnt on the way.
 	for perKey := GroupSize; len(found) < limit; {
-		ops, end, err := l.nextRanges(ctx, index, page, limit-len(found), perKey)
+		ops, end, err := l.nextRanges(ctx, &index, page, limit-len(found), perKey)
 		if err != nil {
 			return nil, "", err
 		}
-		byOp := make([][]*Sandbox, len(ops))
-		read := 0
-		replies, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) {
-			if read++; s.ID > page && (tombstones || !s.Destroyed) && matches(s.Labels, labels) {
-				byOp[i] = append(byOp[i], s)
-			}
+		byOp, read, replies := make([][]*Sandbox, len(ops)), make([]int, len(ops)), make([]kv.Reply, len(ops))
+		err = inChunks(ctx, ops, familiesAtOnce, func(ctx context.Context, start int, ops []kv.Op) error {
+			some, err := l.readSandboxes(ctx, ops, func(i int, s *Sandbox) {
+				i += start
+				if read[i]++; s.ID > page && (tombstones || !s.Destroyed) && matches(s.Labels, labels) {
+					byOp[i] = append(byOp[i], s)
+				}
+			})
+			copy(replies[start:], some)
+			return err
 		})
 		if err != nil {
 			return nil, "", err
@@ -225,7 +235,7 @@ func (l *Ledger) listSandboxes(ctx context.Context, labels map[string]string, pa
 		for i, reply := range replies {
 			slices.SortFunc(byOp[i], func(a, b *Sandbox) int { return strings.Compare(a.ID, b.ID) })
 			if n := len(reply.Pairs); n < reply.Count {
-				end, perKey = readUpTo(reply.Pairs), max(1, read/n)
+				end, perKey = readUpTo(reply.Pairs), max(1, read[i]/n)
 				found = append(found, slices.DeleteFunc(byOp[i], func(s *Sandbox) bool { return s.ID > end })...)
 				break
 			}
@@ -252,33 +262,48 @@ func readUpTo(pairs []kv.Pair) string {
 	return names[last]
 }
 
+// A familyIndex is the families that have a label. etcd walks all the rest to answer a read of a few, so they are read ahead.
+type familyIndex struct {
+	prefix string
+	ahead  []kv.Pair
+	// beyond is how many follow those.
+	beyond int
+}
+
 // nextRanges returns reads of about want sandboxes past the id after, from the
 // families in index or from all. end is an id that follows those reads' ranges,
 // or empty if nothing does.
-func (l *Ledger) nextRanges(ctx context.Context, index, after string, want, perKey int) (ops []kv.Op, end string, err error) {
-	if index == "" {
+func (l *Ledger) nextRanges(ctx context.Context, index *familyIndex, after string, want, perKey int) (ops []kv.Op, end string, err error) {
+	if index.prefix == "" {
 		return []kv.Op{kv.Prefix(sandboxPrefix).After(sandboxPrefix + after).First(want/perKey + GroupSize + 1)}, "", nil
 	}
 	// "~" sorts after every child's number.
-	families := kv.Prefix(index).First(kv.MaxOps - 1)
-	if families.Key = index + Family(after); after == Family(after)+"~" {
-		families = families.After(families.Key)
+	families := kv.Prefix(index.prefix).First(kv.MaxOps - 1 + want/16)
+	if families.Key = index.prefix + Family(after); after == Family(after)+"~" {
+		families = families.After(index.prefix + after)
 	}
-	reply, err := l.readOne(ctx, families)
-	if err != nil {
-		return nil, "", err
+	if index.ahead = slices.DeleteFunc(index.ahead, func(p kv.Pair) bool { return p.Key < families.Key }); len(index.ahead) == 0 {
+		reply, err := l.readOne(ctx, families)
+		if err != nil {
+			return nil, "", err
+		}
+		index.ahead, index.beyond = reply.Pairs, reply.Count-len(reply.Pairs)
 	}
 	// Families shrink, so read a few more than could fill the page.
 	room := uint64(want + want/8 + 2*GroupSize)
-	for _, p := range reply.Pairs {
-		family := suffix(p.Key, index, 0)
+	taken := 0
+	for _, p := range index.ahead {
+		family := Family(suffix(p.Key, index.prefix, 0))
+		if taken++; end == family+"~" {
+			continue
+		}
 		ops, end = append(ops, kv.Prefix(sandboxPrefix+family).After(sandboxPrefix+after).First(want+GroupSize)), family+"~"
-		size, _ := binary.Uvarint(p.Value)
-		if room -= min(room, size); room == 0 {
+		size, _ := binary.Uvarint(p.Value) // a label that was set later has none
+		if room -= min(room, cmp.Or(size, GroupSize)); room == 0 {
 			break
 		}
 	}
-	if len(ops) == reply.Count {
+	if taken == len(index.ahead)+index.beyond {
 		end = ""
 	}
 	return ops, end, nil
@@ -377,6 +402,12 @@ func (l *Ledger) ListSnapshots(ctx context.Context, labels map[string]string, pa
 // ListImages returns every image, in order of name.
 func (l *Ledger) ListImages(ctx context.Context) ([]*Image, error) {
 	return l.ListImagesWithPrefix(ctx, "")
+}
+
+// ImagesStamp changes whenever a build of level 2 or later writes or deletes an image.
+func (l *Ledger) ImagesStamp(ctx context.Context) (string, error) {
+	reply, err := l.readOne(ctx, kv.Get(imagesKey))
+	return string(reply.One().Value), err
 }
 
 // ListImagesWithPrefix returns the images whose names begin with prefix, in order of name.

@@ -38,8 +38,9 @@ type Record interface {
 type Sandbox struct {
 	ID   string
 	Spec *api.Spec
-	// Labels never change.
-	Labels map[string]string
+	// Only Update changes Labels. ownLabels names those that it has set.
+	Labels    map[string]string
+	ownLabels []string
 	// Parent is the snapshot that it was forked from, and Line the one that it
 	// last took, was forked from or was rolled back to.
 	Parent, Line string
@@ -89,6 +90,10 @@ type Sandbox struct {
 	// Rev is the etcd revision at which the record was last written.
 	Rev int64
 	was *Sandbox
+	// source is nil unless it was read by id or listed.
+	source *source
+	// fieldBytes is about what a member takes but for its packs, or zero if that is not known.
+	fieldBytes int
 	// bytes is its size when it was read.
 	bytes int64
 	// group is nil if it has a record of its own. lifeRev is when a member's Expires was written, unless that was at Rev.
@@ -108,7 +113,7 @@ func (s *Sandbox) NeverRan() bool {
 // API describes s to clients. host is its incarnation's status, unless it is paused.
 func (s *Sandbox) API(host Status) *api.Sandbox {
 	out := &api.Sandbox{
-		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Epoch: s.Epoch, Spec: s.Spec, Labels: s.Labels,
+		Id: s.ID, State: api.Sandbox_PAUSED, Generation: s.Generation, Epoch: s.Epoch, Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Parent: s.Parent, Saved: s.Saved, Created: timestamp(s.Created), OnHold: s.Paused() && s.OnHold,
 	}
 	if !s.Paused() {
@@ -149,6 +154,7 @@ func (s *Sandbox) life() time.Duration {
 }
 
 func (s *Sandbox) indexKeys() (keys []string) {
+	keys = s.ownLabelKeys()
 	if !s.Paused() {
 		keys = append(keys, ownerPrefix+string(s.Incarnation)+s.indexedAs())
 	}
@@ -196,7 +202,7 @@ type Snapshot struct {
 // API describes s to clients.
 func (s *Snapshot) API() *api.Snapshot {
 	return &api.Snapshot{
-		Id: s.ID, Parent: s.Parent, Sandbox: s.Sandbox, Digest: s.Root.Digest().String(), Spec: s.Spec, Labels: s.Labels,
+		Id: s.ID, Parent: s.Parent, Sandbox: s.Sandbox, Digest: s.Root.Digest().String(), Spec: s.Spec.WithoutSecrets(), Labels: s.Labels,
 		Created: timestamp(s.Created), Expires: timestamp(s.Expires), NewBytes: s.NewBytes, LogicalBytes: s.LogicalBytes,
 		Untried: s.Untried,
 	}
@@ -239,6 +245,7 @@ type Image struct {
 	LogicalBytes uint64
 	Root         snapshot.Root
 	Needs        string
+	Manifest     string
 
 	// Rev is zero for an image that is to be created. To replace one, set the
 	// fields of the record that GetImage returned.
@@ -248,7 +255,7 @@ type Image struct {
 
 // API describes i to clients.
 func (i *Image) API() *api.Image {
-	return &api.Image{Name: i.Name, Digest: i.Root.Digest().String(), Spec: i.Spec, Created: timestamp(i.Created), LogicalBytes: i.LogicalBytes}
+	return &api.Image{Name: i.Name, Digest: i.Root.Digest().String(), Spec: i.Spec, Created: timestamp(i.Created), LogicalBytes: i.LogicalBytes, Manifest: i.Manifest}
 }
 
 func (i *Image) String() string      { return "image " + i.Name }
@@ -295,6 +302,9 @@ func (s *Sandbox) Update(req *api.UpdateRequest) {
 	if req.Ttl != nil {
 		s.TTL = req.Ttl.AsDuration()
 		s.RestartTTL()
+	}
+	if len(req.Labels)+len(req.RemoveLabels) > 0 {
+		s.relabel(req.Labels, req.RemoveLabels)
 	}
 	if req.Network != nil {
 		s.Spec = proto.CloneOf(s.Spec)

@@ -21,6 +21,9 @@ func shardOf(id string) string { return id[:min(len(id), shardLen)] }
 
 // stamp notes that the record at key is written or deleted.
 func (c *change) stamp(key string) {
+	if strings.HasPrefix(key, imagePrefix) {
+		c.hint(imagesKey)
+	}
 	for _, prefix := range []string{snapshotPrefix, sandboxPrefix} {
 		if id, ok := strings.CutPrefix(key, prefix); ok {
 			c.hint(stampPrefix + shardOf(id))

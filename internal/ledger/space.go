@@ -15,7 +15,7 @@ import (
 // and other changes above two thirds. The last third is for pausing everything.
 //
 // Every record is written by Commit or Fork, which enforce that. What a commit may use follows from what it does to its
-// records, and not from who asks (journal/bug-full-etcd.md). The checks here only let callers refuse before any work.
+// records, and not from who asks (journal/bugs/full-etcd.md). The checks here only let callers refuse before any work.
 
 // A need says up to how many thirds of the quota a change is made.
 type need int64
@@ -30,6 +30,8 @@ const (
 	// stockQuota is that of an etcd that has been told none. It stands in for one that cannot be read.
 	stockQuota    = 2 << 30
 	spaceInterval = 500 * time.Millisecond
+	// To count groups, etcd walks them all. While it has much room, only one measurement in recountEvery does.
+	recountEvery = 10
 )
 
 // need is that of the commit's most dispensable part.
@@ -61,7 +63,7 @@ type space struct {
 	writing int64
 	written [2]int64
 	// spared is what groups would take more if their members left them, which a pause may have to make them do.
-	spared int64
+	spared, usedAtCount int64
 	// watched says that a goroutine is measuring.
 	watched bool
 }
@@ -73,16 +75,27 @@ func (l *Ledger) WatchSpace(ctx context.Context) {
 	l.space.mu.Unlock()
 	l.measureWithGroups(ctx)
 	go func() {
-		for sleep(ctx, spaceInterval) == nil && l.closed.Err() == nil {
-			l.measureWithGroups(ctx)
+		for round := 1; sleep(ctx, spaceInterval) == nil && l.closed.Err() == nil; round++ {
+			if round%recountEvery == 0 || !l.space.isRoomy() {
+				l.measureWithGroups(ctx)
+			} else {
+				l.measureSpace(ctx)
+			}
 		}
 	}()
+}
+
+// isRoomy reports whether at most half of the room for new records is taken, whatever groups have come since they were counted.
+func (s *space) isRoomy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.seen.Used+s.spared+2*GroupSize*max(s.seen.Used-s.usedAtCount, 0) < s.seen.Quota/6
 }
 
 func (l *Ledger) measureWithGroups(ctx context.Context) {
 	if bytes, err := l.sparedBytes(ctx); err == nil { // or else the last figure stands
 		l.space.mu.Lock()
-		l.space.spared = bytes
+		l.space.spared, l.space.usedAtCount = bytes, l.space.seen.Used
 		l.space.mu.Unlock()
 	}
 	l.measureSpace(ctx)

@@ -101,12 +101,12 @@ func (e *Enrolment) Keep(ctx context.Context, renew func(context.Context) error)
 
 // enrol writes only to a store that has the cluster's mark, by which janitors know where to revoke.
 func (e *Enrolment) enrol(ctx context.Context) error {
-	mark, err := e.ledger.GetMark(ctx)
+	mark, err := e.ledger.GetStoreMark(ctx)
 	if err != nil {
 		return err
 	}
-	names, err := blob.Names(ctx, e.store, MarkPrefix)
-	if _, top := MarkCounts(names); err != nil || mark.Stored == 0 || top < mark.Stored {
+	names, err := blob.Names(ctx, e.store, StoreMarkPrefix)
+	if _, top := StoreMarkCounts(names); err != nil || mark.Stored == 0 || top < mark.Stored {
 		return errors.Join(ErrRevoked, err)
 	}
 	return e.store.Put(ctx, fmt.Sprint(e.folder, enrolmentName, e.era), nil)

@@ -50,6 +50,38 @@ func (l *Ledger) CloseUpload(ctx context.Context, inc *Incarnation, id pack.Uplo
 	return err
 }
 
+// CloseUploadLater leaves an upload to the next Renew, or CloseLeftUploads. All commits from it must have had an outcome.
+func (inc *Incarnation) CloseUploadLater(id pack.UploadID) { inc.abandon(id) }
+
+// CloseLeftUploads closes now what the next Renew would.
+func (l *Ledger) CloseLeftUploads(ctx context.Context, inc *Incarnation) error {
+	ids, deletions := inc.leftUploads()
+	if len(ids) == 0 {
+		return nil
+	}
+	_, err := l.retry(ctx, kv.Txn{Then: deletions})
+	if err == nil {
+		inc.noteClosed(ids)
+	}
+	return err
+}
+
+// leftUploads returns as many as fit beside a renewal.
+func (inc *Incarnation) leftUploads() (ids []pack.UploadID, deletions []kv.Op) {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	for _, id := range inc.abandoned[:min(len(inc.abandoned), kv.MaxOps/2)] {
+		ids, deletions = append(ids, id), append(deletions, kv.Delete(uploadKey(inc.ID, id)))
+	}
+	return ids, deletions
+}
+
+func (inc *Incarnation) noteClosed(ids []pack.UploadID) {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	inc.abandoned = slices.DeleteFunc(inc.abandoned, func(id pack.UploadID) bool { return slices.Contains(ids, id) })
+}
+
 func (inc *Incarnation) abandon(id pack.UploadID) {
 	inc.mu.Lock()
 	defer inc.mu.Unlock()

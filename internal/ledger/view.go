@@ -110,8 +110,15 @@ func (m *Members) Refresh(ctx context.Context) error {
 }
 
 func (v *view) setRoster(roster kv.Pair, members []kv.Pair) (err error) {
+	was := v.list
 	if v.list, err = decodeAll(members, decodeStatus); err != nil {
 		return err
+	}
+	for i, s := range v.list {
+		v.list[i].seen = v.at
+		if j, known := v.index[s.ID]; known {
+			v.list[i].seen = was[j].seen
+		}
 	}
 	// Only of a live member is rev when it registered.
 	slices.SortFunc(v.list, func(a, b Status) int {

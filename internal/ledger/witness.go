@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
@@ -20,10 +21,13 @@ type Witness struct {
 	count int64
 }
 
-const witnessFormat = MarkPrefix + "%d-%d"
+const witnessFormat = StoreMarkPrefix + "%d-%d"
 
-// Name is that of its object in the store.
-func (w Witness) Name() string { return fmt.Sprintf(witnessFormat, w.era, w.count) }
+// Name is that of its object in the store. A cloud's store limits the writes to each range of names, and rising counts would all
+// fall at the end of one. Leading zeros, which every build reads, deal them out to sixteen.
+func (w Witness) Name() string {
+	return fmt.Sprintf("%s%s%d-%d", StoreMarkPrefix, strings.Repeat("0", int(w.count%16)), w.era, w.count)
+}
 
 func (w Witness) compare(other Witness) int {
 	return cmp.Or(cmp.Compare(w.era, other.era), cmp.Compare(w.count, other.count))
@@ -35,40 +39,81 @@ func decodeWitness(era, count kv.Pair) (w Witness) {
 	return w
 }
 
-// Witnesses returns the latest among the names that the store has under MarkPrefix, and the others, which it makes needless.
-func Witnesses(names []string) (latest Witness, earlier []Witness) {
-	var all []Witness
+// Witnesses returns the latest among the names that the store has under StoreMarkPrefix, and the others, which it makes needless.
+func Witnesses(names []string) (latest Witness, earlier []string) {
+	all := map[string]Witness{}
 	for _, name := range names {
 		var w Witness
-		if _, err := fmt.Sscanf(name, witnessFormat, &w.era, &w.count); err == nil {
-			all = append(all, w)
+		if _, err := fmt.Sscanf(name, witnessFormat, &w.era, &w.count); err != nil {
+			continue
+		}
+		if all[name], earlier = w, append(earlier, name); w.compare(latest) > 0 {
+			latest = w
 		}
 	}
-	if len(all) == 0 {
-		return Witness{}, nil
-	}
-	latest = slices.MaxFunc(all, Witness.compare)
-	return latest, slices.DeleteFunc(all, func(w Witness) bool { return w == latest })
+	return latest, slices.DeleteFunc(earlier, func(name string) bool { return all[name] == latest })
 }
 
 // RaiseWitness returns a witness that no backup from before rev has reached. The caller must have called
 // NoticeRestore with the store's names since it started. It fails as Renew does.
 func (l *Ledger) RaiseWitness(ctx context.Context, inc *Incarnation) (w Witness, rev int64, err error) {
 	// Landing late or twice only raises the count further.
-	res, err := l.retry(ctx, kv.Txn{
-		If:   append(inc.remembered(), kv.Absent(floorKey)),
-		Then: []kv.Op{kv.Put(witnessKey, nil), kv.Get(eraKey), kv.Get(witnessKey)},
-		Else: []kv.Op{kv.Get(beatPrefix + string(inc.ID)).Keys()},
-	})
+	res, err := l.retry(ctx, kv.Txn{Then: inc.raise()})
 	if err != nil {
 		return w, 0, err
 	}
-	if !res.Succeeded {
-		return w, 0, l.forgotten(ctx, inc, res.Replies[0].One())
+	w, ok := inc.noteRaise(res)
+	if !ok {
+		return w, 0, l.forgotten(ctx, inc, res.Replies[0].Nested.Replies[0].One())
 	}
-	w = decodeWitness(res.Replies[1].One(), res.Replies[2].One())
+	return w, res.Rev, nil
+}
+
+// WitnessSince is RaiseWitness, unless a commit of inc's has raised one at since or later.
+func (l *Ledger) WitnessSince(ctx context.Context, inc *Incarnation, since int64) (w Witness, rev int64, err error) {
+	inc.mu.Lock()
+	w, rev = inc.raised, inc.raisedAt
+	if inc.mu.Unlock(); rev >= max(since, 1) {
+		return w, rev, nil
+	}
+	return l.RaiseWitness(ctx, inc)
+}
+
+const witnessOps = 3
+
+// raise returns the witnessOps that end a transaction which raises the count. They have guards of their own, and fail nothing else.
+func (inc *Incarnation) raise() []kv.Op {
+	return []kv.Op{
+		kv.Nest(kv.Txn{
+			If:   append(inc.remembered(), kv.Absent(floorKey)),
+			Then: []kv.Op{kv.Put(witnessKey, nil)},
+			Else: []kv.Op{kv.Get(beatPrefix + string(inc.ID)).Keys()},
+		}),
+		kv.Get(eraKey), kv.Get(witnessKey),
+	}
+}
+
+// noteRaise takes the result of such a transaction.
+func (inc *Incarnation) noteRaise(res kv.Result) (w Witness, ok bool) {
+	replies := res.Replies[len(res.Replies)-witnessOps:]
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
-	inc.witnessed = max(inc.witnessed, w.count)
-	return w, res.Rev, nil
+	if !replies[0].Nested.Succeeded {
+		inc.raisedAt = 0
+		return w, false
+	}
+	if w = decodeWitness(replies[1].One(), replies[2].One()); w.count > inc.witnessed {
+		inc.witnessed, inc.raised, inc.raisedAt = w.count, w, res.Rev
+	}
+	return w, true
+}
+
+// witnessOf returns whom a batch raises a witness for, or nil. A process has one live incarnation.
+func witnessOf(batch []*request) *Incarnation {
+	for _, r := range batch {
+		if r.witness != nil {
+			return r.witness
+		}
+	}
+	return nil
 }

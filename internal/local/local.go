@@ -22,6 +22,7 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/image"
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
@@ -169,6 +170,11 @@ func run(ctx context.Context, config Config, out io.Writer, use func(context.Con
 	for _, r := range append(services, hosts...) {
 		r.start(dir, fail)
 	}
+	go func() { // the roles would wait for ever, and it is probably a wrong address
+		if _, err := blob.Open(starting, config.Store); errors.Is(err, context.DeadlineExceeded) {
+			fail(err)
+		}
+	}()
 	defer halt(services)
 	defer func() {
 		fmt.Fprintln(out, "Pausing every sandbox to storage.")
@@ -289,7 +295,8 @@ export FORKYARD_API_KEY=%[2]s
 export E2B_API_URL=%[1]s
 export E2B_SANDBOX_URL=%[1]s
 export E2B_API_KEY=%[2]s
-`, c.url, c.key)
+export FORKYARD_DOCKER_HOST=%[3]s
+`, c.url, c.key, api.DockerHost(c.url, c.key))
 	if c.exposed {
 		text += "export FORKYARD_PLAIN_HTTP=1\n"
 	}

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/command"
@@ -11,13 +12,20 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// This finds the jobs that had something to do while their sandbox could not run, for package command to mark.
+// jobs finds those that had something to do while their sandbox could not run, for package command to mark.
+type jobs struct {
+	sandbox *Sandbox
+	// agenda is that of the processes that it starts or wakes with. It changes only under the whole gate.
+	agenda *Agenda
+	// reviewing is held throughout reviewStandstill.
+	reviewing sync.Mutex
+}
 
 // agendaOf is for a capture that has just been made.
-func (s *Sandbox) agendaOf(pending *process.Pending) *Agenda {
+func (j *jobs) agendaOf(pending *process.Pending) *Agenda {
 	agenda := &Agenda{Sessions: pending.Sessions, BusySessions: pending.BusySessions, WallDeadlines: pending.WallDeadlines}
 	if pending.NextTimer != process.Never {
-		agenda.DueNs = s.now() + int64(pending.NextTimer)
+		agenda.DueNs = j.sandbox.clock.now() + int64(pending.NextTimer)
 	}
 	return agenda
 }
@@ -31,17 +39,19 @@ func (a *Agenda) toSave(leaves bool) *Agenda {
 }
 
 // reviewAgenda is for a sandbox whose clocks have run while it had no processes. The caller holds the whole gate.
-func (s *Sandbox) reviewAgenda() {
-	if due := s.agenda.GetDueNs(); due != 0 {
-		s.commands.MarkHeldUp(time.Now().Add(time.Duration(due-s.now())), s.agenda.Sessions)
+func (j *jobs) reviewAgenda() {
+	s := j.sandbox
+	if due := j.agenda.GetDueNs(); due != 0 {
+		s.commands.MarkHeldUp(time.Now().Add(time.Duration(due-s.clock.now())), j.agenda.Sessions)
 	}
 }
 
 // reviewStandstill marks what has run since the daemon stood still, as it may have had to wait for that.
 // It must come before we make anything in the sandbox run.
-func (s *Sandbox) reviewStandstill() {
-	s.reviewing.Lock()
-	defer s.reviewing.Unlock()
+func (j *jobs) reviewStandstill() {
+	s := j.sandbox
+	j.reviewing.Lock()
+	defer j.reviewing.Unlock()
 	since := s.stalls.TakeStandstill()
 	if since.IsZero() {
 		return
@@ -78,9 +88,10 @@ func (r *run) threads() map[int]uint32 {
 }
 
 // reviewDisplacement is for a sandbox that is being resumed. One who was waiting for a command has had it back as soon as could be.
-func (s *Sandbox) reviewDisplacement(away time.Duration, table *command.CommandTable) {
-	due := s.agenda.GetDueNs()
-	hadWork := len(s.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.now()) < away
+func (j *jobs) reviewDisplacement(away time.Duration, table *command.CommandTable) {
+	s := j.sandbox
+	due := j.agenda.GetDueNs()
+	hadWork := s.services.Open() || len(j.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.clock.now()) < away
 	awaited := slices.ContainsFunc(table.GetCommands(), func(c *command.CommandState) bool { return c.Exit == nil && c.Awaited && !c.Background })
 	if away > stall.Tolerated && hadWork && !awaited && !s.spec.GetStillBetweenCalls() {
 		s.commands.Owe(away)

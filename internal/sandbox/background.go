@@ -27,7 +27,7 @@ func (s *Sandbox) untilCalled(ctx context.Context) (_ context.Context, finish fu
 	ctx, c.cancel = s.bind(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.background = append(s.background, c); s.calls > 0 {
+	if s.background = append(s.background, c); s.attendedLocked() {
 		c.yield()
 	}
 	return ctx, func() bool {

@@ -42,8 +42,8 @@ func snapshotDuringAFill(t *testing.T, y *yard, statements string) error {
 	b.must(&api.ExecRequest{Stdin: []byte(source), Script: "gcc -xc -o /p - && yes | head -c 2M >/f"})
 	b = b.move(y)
 	b.sh("chmod 600 /f")
-	slow := &slowFiller{Filler: b.disk, delay: 20 * time.Second, began: make(chan struct{})}
-	b.current().processes.SetDisk(process.Disk{Tree: b.tree, Reader: y.cfg.Chunks, OpenWritten: b.disk.OpenWritten, Filler: slow})
+	slow := &slowFiller{Filler: b.Disks.main, delay: 20 * time.Second, began: make(chan struct{})}
+	b.current().processes.SetDisk(process.Disk{Tree: b.Disks.tree, Reader: y.cfg.Chunks, OpenWritten: b.Disks.main.OpenWritten, Filler: slow})
 	b.must(&api.ExecRequest{Background: true, Script: "exec /p"})
 	<-slow.began
 	time.Sleep(3 * time.Second)

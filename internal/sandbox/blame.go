@@ -63,33 +63,27 @@ type hostGrowth struct {
 }
 
 type ownGrowth struct {
+	host *hostGrowth
 	recentGrowth
 	lastMemory, lastFiles uint64
 }
 
-func (s *Sandbox) noteMemory(bytes uint64) {
-	host, own := &s.rt.grown, &s.grown
-	host.mu.Lock()
-	defer host.mu.Unlock()
-	now, more := time.Now(), bytes-min(bytes, own.lastMemory)
-	own.lastMemory = bytes
-	own.memory.add(now, more)
-	host.memory.add(now, more)
-}
+func (g *ownGrowth) noteMemory(bytes uint64) { g.note(bytes, &g.lastMemory, &g.memory, &g.host.memory) }
+func (g *ownGrowth) noteFiles(bytes uint64)  { g.note(bytes, &g.lastFiles, &g.files, &g.host.files) }
 
-func (s *Sandbox) noteFiles(bytes uint64) {
-	host, own := &s.rt.grown, &s.grown
-	host.mu.Lock()
-	defer host.mu.Unlock()
-	now, more := time.Now(), bytes-min(bytes, own.lastFiles)
-	own.lastFiles = bytes
-	own.files.add(now, more)
-	host.files.add(now, more)
+func (g *ownGrowth) note(bytes uint64, last *uint64, own, all *fadingSum) {
+	g.host.mu.Lock()
+	defer g.host.mu.Unlock()
+	now, more := time.Now(), bytes-min(bytes, *last)
+	*last = bytes
+	own.add(now, more)
+	all.add(now, more)
 }
 
 // CauseOf returns the cause to report for holding the sandbox in a shortage: stall.Growth or stall.Host.
 // It knows of the growth that Memory and Footprint have seen.
-func (s *Sandbox) CauseOf(shortage Shortage) stall.Cause {
+func (rs *Resources) CauseOf(shortage Shortage) stall.Cause {
+	s := rs.sandbox
 	host := &s.rt.grown
 	host.mu.Lock()
 	defer host.mu.Unlock()

@@ -367,7 +367,7 @@ time.sleep(1000)`
 		resume := b.Stalls().Begin(stall.Queue, "a test stops its clock")
 		const large = `x = b"x" * (200 << 20); print("ready", flush=True); import time; time.sleep(1000)` // so it is slow to die
 		_, done := b.inFlight(&api.ExecRequest{Argv: []string{"python3", "-c", large}, Timeout: durationpb.New(time.Second)})
-		b.Hold(true)
+		b.Resources.Hold(true)
 		resume()
 		eventually(t, "the call has ended", func() bool { return len(done) > 0 })
 		wantKind(t, <-done, api.CommandTimeout)

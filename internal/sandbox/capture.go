@@ -17,6 +17,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -45,6 +46,8 @@ type Capture struct {
 	// Trial says whether it has been restored once, or else why not. After BeginSnapshot, call AwaitTrial first.
 	Trial Trial
 
+	// due is as in Agenda.
+	due       int64
 	trialRoom trialRoom
 	release   func()
 	// These are set by BeginSnapshot. onTrial is called once the trial has been given room.
@@ -61,10 +64,20 @@ func (c *Capture) Release() {
 	}
 }
 
+// captures takes one sandbox's.
+type captures struct {
+	sandbox *Sandbox
+	// keptFiles is the daemon's memory in the disk's last capture. It changes only under the whole gate.
+	keptFiles budget.Kept
+	// endStop ends the hold that Stop began. Sandbox.mu guards it.
+	endStop func()
+}
+
 // An instant is a sandbox's parts, as they were at one moment.
 type instant struct {
 	clocks   jail.Clocks
 	commands *command.CommandTable
+	requests []*service.OpenRequest
 	tree     snapshot.Tree
 	image    *process.Image
 	agenda   *Agenda
@@ -77,21 +90,22 @@ type instant struct {
 // A step writes a capture to sink. That of a park returns none.
 type step func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error)
 
-func (s *Sandbox) admitCapture(bytes uint64) (done func(), err error) {
-	if admit := s.rt.cfg.AdmitCapture; admit != nil {
+func (cs *captures) admit(bytes uint64) (done func(), err error) {
+	if admit := cs.sandbox.rt.cfg.AdmitCapture; admit != nil {
 		return admit(bytes)
 	}
 	return func() {}, nil
 }
 
 // capture runs take within the daemon's budget, and again if the last capture, on which it builds, cannot be read.
-func (s *Sandbox) capture(ctx context.Context, take step) (c *Capture, err error) {
+func (cs *captures) capture(ctx context.Context, take step) (c *Capture, err error) {
+	s := cs.sandbox
 	ctx, account := s.rt.budget.Open(ctx)
 	attempt := func() (*Capture, error) {
 		sink := s.rt.cfg.Scratch.NewWriter()
 		defer sink.Close() // a failed write has failed its Add too
-		s.sink.Store(sink)
-		defer s.sink.Store(nil)
+		s.watchdog.sink.Store(sink)
+		defer s.watchdog.sink.Store(nil)
 		return take(ctx, sink)
 	}
 	err = s.contain(func() (err error) {
@@ -105,16 +119,17 @@ func (s *Sandbox) capture(ctx context.Context, take step) (c *Capture, err error
 	if short := account.Close(); short != nil && err != nil {
 		err = short
 	}
-	s.disk.Retain(func(bytes int64) bool { return s.rt.budget.TryKeep(&s.keptFiles, bytes) })
+	s.Disks.main.Retain(func(bytes int64) bool { return s.rt.budget.TryKeep(&cs.keptFiles, bytes) })
 	return c, err
 }
 
 // captureProcesses is capture for a step that is worthless if the processes are killed for damage meanwhile.
-func (s *Sandbox) captureProcesses(ctx context.Context, take step) (*Capture, error) {
+func (cs *captures) captureProcesses(ctx context.Context, take step) (*Capture, error) {
+	s := cs.sandbox
 	if err := s.LostMemory(); err != nil {
 		return nil, err
 	}
-	c, err := s.capture(ctx, take)
+	c, err := cs.capture(ctx, take)
 	if lost := s.LostMemory(); lost != nil {
 		if c != nil {
 			c.Release()
@@ -125,15 +140,16 @@ func (s *Sandbox) captureProcesses(ctx context.Context, take step) (*Capture, er
 }
 
 // captureStaying is captureProcesses for a sandbox that stays on this host, and writes up to that much.
-func (s *Sandbox) captureStaying(ctx context.Context, bytes uint64, take step) (*Capture, error) {
-	done, err := s.admitCapture(bytes)
+func (cs *captures) captureStaying(ctx context.Context, bytes uint64, take step) (*Capture, error) {
+	s := cs.sandbox
+	done, err := cs.admit(bytes)
 	if err != nil {
 		return nil, cmp.Or(s.LostMemory(), err)
 	}
 	defer done()
-	c, err := s.captureProcesses(ctx, take)
+	c, err := cs.captureProcesses(ctx, take)
 	if err == nil {
-		s.compactScratch()
+		s.Scratch.compact()
 	}
 	return c, err
 }
@@ -170,19 +186,24 @@ func outlast(ctx context.Context, again patience, attempt func() (*Capture, erro
 }
 
 // captureParked is for a snapshot or a pause of a sandbox that has no processes for now.
-func (s *Sandbox) captureParked(ctx context.Context, sink pack.Sink, leaves bool) (_ *Capture, err error) {
-	s.reviewAgenda()
-	at := &instant{clocks: s.clocks(), image: s.image, agenda: s.agenda.toSave(leaves)}
+func (cs *captures) captureParked(ctx context.Context, sink pack.Sink, leaves bool) (_ *Capture, err error) {
+	s := cs.sandbox
+	s.jobs.reviewAgenda()
+	at := &instant{clocks: s.clock.read(), image: s.parking.image, agenda: s.jobs.agenda.toSave(leaves)}
 	if at.commands, err = s.commands.Save(ctx, leaves); err != nil {
 		return nil, err
 	}
-	if at.tree, err = s.disk.Capture(ctx, sink); err != nil {
+	if at.requests, err = s.services.Save(ctx, leaves); err != nil {
 		return nil, err
 	}
-	return s.write(ctx, sink, at)
+	if at.tree, err = s.Disks.main.Capture(ctx, sink); err != nil {
+		return nil, err
+	}
+	return cs.write(ctx, sink, at)
 }
 
-func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
+func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
+	s := cs.sandbox
 	var warnings []string
 	if at.leftOut != "" {
 		warnings = append(warnings, at.leftOut)
@@ -191,36 +212,29 @@ func (s *Sandbox) write(ctx context.Context, sink pack.Sink, at *instant) (*Capt
 		warnings = append(warnings, strings.ToValidUTF8(fmt.Sprintf("process %d (%s) was paused although %s", u.PID, u.Command, u.What), "?"))
 	}
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
-		Warnings: warnings, TopBitInodes: s.topBitInodes && at.image.Needs != "", // without needs it has no processes
+		Warnings: warnings, TopBitInodes: s.Disks.topBitInodes && at.image.Needs != "", // without needs it has no processes
 		Version: uint32(s.level), Processes: at.image.State, Needs: at.image.Needs, Commands: at.commands, Agenda: at.agenda,
-		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.growth.after(s.disk.Used(), at.tree),
+		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.Disks.growth.after(s.Disks.main.Used(), at.tree),
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 
-		LeftImageUnixNs: s.leftImage.UnixNano(),
+		LeftImageUnixNs: s.leftImage.UnixNano(), Requests: at.requests,
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)
 	}
 	manifest := &snapshot.Manifest{Files: at.tree, Memory: at.image.Memory, State: state}
 	if !at.outline {
-		manifest.WorkingSet, manifest.Usual = s.workingSet(ctx, at.image.Memory), s.usualFiles(ctx)
+		manifest.WorkingSet, manifest.Usual = s.hints.workingSet(ctx, at.image.Memory), s.hints.usualFiles(ctx)
 	}
 	root, err := snapshot.Write(ctx, sink, manifest)
 	if err != nil {
 		return nil, err
 	}
 	scratch := s.rt.cfg.Scratch
-	scratch.Hold(root.Packs)
+	scratch.Retain(root.Packs)
 	return &Capture{
 		Root: root, Stopped: at.stopped, Needs: cpuclass.WithLevel(at.image.Needs, s.level), LogicalBytes: uint64(manifest.DataBytes()),
-		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited), LeftOut: at.leftOut,
+		OpenFileBytes: uint64(at.image.Room.Own + at.image.Room.Inherited), LeftOut: at.leftOut, due: at.agenda.GetDueNs(),
 		release: sync.OnceFunc(func() { scratch.Release(root.Packs) }), untranslated: at.image.Untranslated, trialRoom: trialRoomFor(at.image),
 	}, nil
-}
-
-// replaceHeld holds packs in place of those in *held.
-func (s *Sandbox) replaceHeld(held *[]pack.ID, packs []pack.ID) {
-	s.rt.cfg.Scratch.Hold(packs)
-	s.rt.cfg.Scratch.Release(*held)
-	*held = packs
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // startCounter leaves a server that adds one to a number in its memory for each connection.
@@ -49,7 +50,7 @@ var captureTests = map[string]func(*testing.T, *yard){
 		late := b.commands.HearExits()
 		check(t, b.Park(t.Context()))
 		c, _ := b.commands.Peek("k")
-		late(int(c.Info.Pid), unix.WaitStatus(unix.SIGKILL))
+		late(int(c.Info.Pid), unix.WaitStatus(unix.SIGKILL), jail.Usage{})
 		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").out(), "lived\n")
 	},

@@ -109,7 +109,7 @@ func (g *guard) step(private, capacity uint64) {
 	release, waited := share < releaseBelow, time.Since(g.since)
 	for i, r := range resident {
 		crawls := waited > crawlAfter && share < crawlBelow && int(waited/crawlTurn)%len(resident) == i
-		r.jail.Stall(!release && !crawls)
+		r.jail.Freeze(!release && !crawls)
 	}
 	g.rt.frozen.Add(int64(waited - g.counted))
 	g.counted = waited
@@ -138,12 +138,12 @@ func (g *guard) report(private uint64) {
 		if total := r.jail.Cgroup().MemoryTotal(); !s.stalls.Charging() && total <= private/2 && total < r.lastTotal.Load()+leastBlamedGrowth {
 			continue
 		}
-		if s.Memory().Private > private/2 {
+		if s.Resources.Memory().Private > private/2 {
 			g.endStalls = append(g.endStalls, s.stalls.Begin(stall.Own, "it has most of its host's memory, and that is spent"))
 		}
 	}
 	for _, s := range g.order {
-		if s.CauseOf(MemoryShortage) == stall.Growth {
+		if s.Resources.CauseOf(MemoryShortage) == stall.Growth {
 			g.endStalls = append(g.endStalls, s.stalls.Begin(stall.Growth, "it has grown by more than its host had free"))
 		}
 	}

@@ -79,7 +79,7 @@ func testTippingAHostOver(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		start(b, 150, nil)
 		b.sh("until [ -e /ready ]; do sleep 0.02; done")
-		b.Memory() // as the governor would
+		b.Resources.Memory() // as the governor would
 		others = append(others, b)
 	}
 	time.Sleep(3 * growthFade)
@@ -163,7 +163,7 @@ func testStallsGoUnnoticed(t *testing.T, y *yard) {
 	b.sh("until [ -e /ready ]; do sleep 0.02; done")
 	j := b.current().jail
 	for i := range 60 {
-		j.Stall(i%2 == 0)
+		j.Freeze(i%2 == 0)
 		time.Sleep(15 * time.Millisecond)
 	}
 	b.sh("touch /stop")
@@ -192,7 +192,7 @@ threads = [threading.Thread(target=repeat, args=("discard", discard))] + `
 	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	j := b.current().jail
 	for i := range 100 {
-		j.Stall(i%2 == 0)
+		j.Freeze(i%2 == 0)
 		time.Sleep(10 * time.Millisecond)
 	}
 	b.sh("until [ -e /ready ]; do sleep 0.02; done; touch /stop")

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -14,62 +15,72 @@ import (
 // See journal/scratch-compaction.md.
 const scratchAllowance = 8 << 20
 
+// Scratch is the scratch packs that one sandbox holds.
+type Scratch struct {
+	sandbox *Sandbox
+	origin  []pack.ID     // the packs that it started from
+	held    atomic.Uint64 // for Bytes
+}
+
 func tooSparse(held, live uint64) bool { return held > 2*live+scratchAllowance }
 
 // wrote reports whether a pack is scratch from one of this sandbox's own captures.
-func (s *Sandbox) wrote(id pack.ID) bool { return id.IsScratch() && !slices.Contains(s.origin, id) }
+func (sc *Scratch) wrote(id pack.ID) bool { return id.IsScratch() && !slices.Contains(sc.origin, id) }
 
-// scratchBytes is the size of those packs that the sandbox wrote.
-func (s *Sandbox) scratchBytes(packs []pack.ID) uint64 {
-	return s.rt.cfg.Scratch.Size(slices.DeleteFunc(slices.Clone(packs), func(id pack.ID) bool { return !s.wrote(id) }))
+// size is the size of those packs that the sandbox wrote.
+func (sc *Scratch) size(packs []pack.ID) uint64 {
+	return sc.sandbox.rt.cfg.Scratch.Size(slices.DeleteFunc(slices.Clone(packs), func(id pack.ID) bool { return !sc.wrote(id) }))
 }
 
 // WantsCompaction reports whether parking would bring the sandbox's scratch back within its bound.
-func (s *Sandbox) WantsCompaction() bool {
-	r := s.current()
+func (sc *Scratch) WantsCompaction() bool {
+	r := sc.sandbox.current()
 	return r != nil && r.sparse.Load()
 }
 
-// compactScratch follows each capture. A failure costs only room. The caller holds the whole gate.
-func (s *Sandbox) compactScratch() {
-	defer s.countScratch()
-	if tooSparse(s.scratchBytes(s.disk.Retained()), s.DiskBytes()) {
-		s.disk.Retain(func(int64) bool { return false })
-		s.rt.budget.Keep(&s.keptFiles, 0)
+// compact follows each capture. A failure costs only room. The caller holds the whole gate.
+func (sc *Scratch) compact() {
+	s := sc.sandbox
+	defer sc.count()
+	if tooSparse(sc.size(s.Disks.main.Retained()), s.DiskBytes()) {
+		s.Disks.main.Retain(func(int64) bool { return false })
+		s.rt.budget.Keep(&s.captures.keptFiles, 0)
 	}
 	if r := s.current(); r != nil {
-		r.sparse.Store(tooSparse(s.scratchBytes(slices.Concat(r.mapped, r.captured)), r.capturedBytes+s.DiskBytes()))
-	} else if err := s.compactImage(); err != nil && s.life.Err() == nil {
+		r.sparse.Store(tooSparse(sc.size(slices.Concat(r.mapped, r.captured)), r.capturedBytes+s.DiskBytes()))
+	} else if err := sc.compactImage(); err != nil && s.life.Err() == nil {
 		slog.Warn("cannot compact a parked sandbox's memory", "sandbox", s.id, "err", err)
 	}
 }
 
-// ScratchBytes is how much scratch the sandbox held after its last capture, with the disk that its offloaded memory takes.
-func (s *Sandbox) ScratchBytes() uint64 {
-	bytes := s.scratchHeld.Load()
-	if r := s.current(); r != nil {
+// Bytes is how much scratch the sandbox held after its last capture, with the disk that its offloaded memory takes.
+func (sc *Scratch) Bytes() uint64 {
+	bytes := sc.held.Load()
+	if r := sc.sandbox.current(); r != nil {
 		bytes += r.memory.DiskBytes()
 	}
 	return bytes
 }
 
-func (s *Sandbox) countScratch() {
-	packs := slices.Concat(s.disk.Retained(), imagePacks(s.image))
+func (sc *Scratch) count() {
+	s := sc.sandbox
+	packs := slices.Concat(s.Disks.main.Retained(), imagePacks(s.parking.image))
 	if r := s.current(); r != nil {
 		packs = slices.Concat(packs, r.mapped, r.captured)
 	}
-	s.scratchHeld.Store(s.scratchBytes(packs))
+	sc.held.Store(sc.size(packs))
 }
 
-func (s *Sandbox) compactImage() error {
+func (sc *Scratch) compactImage() error {
+	s := sc.sandbox
 	scratch := s.rt.cfg.Scratch
-	held := s.scratchBytes(imagePacks(s.image))
+	held := sc.size(imagePacks(s.parking.image))
 	if !tooSparse(held, 0) {
 		return nil
 	}
 	// Not a caller's context: a sandbox that is called all the time must be compacted too.
-	ctx := snapshot.WithProgress(s.life, s.noteProgress)
-	live, err := snapshot.FindLive(ctx, s.rt.cfg.Chunks, s.image.Memory, s.wrote)
+	ctx := snapshot.WithProgress(s.life, s.watchdog.noteProgress)
+	live, err := snapshot.FindLive(ctx, s.rt.cfg.Chunks, s.parking.image.Memory, sc.wrote)
 	if err != nil {
 		return err
 	}
@@ -77,7 +88,7 @@ func (s *Sandbox) compactImage() error {
 	sparse := map[pack.ID]bool{}
 	var liveBytes uint64
 	for id, bytes := range live.Bytes() {
-		if s.wrote(id) {
+		if sc.wrote(id) {
 			liveBytes += bytes
 			sparse[id] = 3*bytes < 2*scratch.Size([]pack.ID{id})
 		}
@@ -89,9 +100,9 @@ func (s *Sandbox) compactImage() error {
 	defer sink.Close() // Flush reports its failures
 	sink.Compress()
 	sink.KeepPace()
-	s.sink.Store(sink)
-	defer s.sink.Store(nil)
-	compacted := *s.image
+	s.watchdog.sink.Store(sink)
+	defer s.watchdog.sink.Store(nil)
+	compacted := *s.parking.image
 	compacted.Memory, err = live.Compact(ctx, s.rt.cfg.Chunks, sink, func(id pack.ID) bool { return sparse[id] })
 	if err != nil {
 		return err
@@ -99,6 +110,14 @@ func (s *Sandbox) compactImage() error {
 	if err := sink.Flush(); err != nil {
 		return err
 	}
-	s.setImage(&compacted, s.WakeBytes())
+	s.parking.setImage(&compacted, s.WakeBytes())
 	return nil
+}
+
+// replaceHeld holds packs in place of those in *held.
+func (sc *Scratch) replaceHeld(held *[]pack.ID, packs []pack.ID) {
+	s := sc.sandbox
+	s.rt.cfg.Scratch.Retain(packs)
+	s.rt.cfg.Scratch.Release(*held)
+	*held = packs
 }

@@ -37,7 +37,7 @@ func testScratchIsCompacted(t *testing.T, y *yard) {
 			c, err := b.Snapshot(b.t.Context())
 			check(b.t, err)
 			c.Release()
-			if b.WantsCompaction() { // as a host does
+			if b.Scratch.WantsCompaction() { // as a host does
 				check(b.t, b.Park(b.t.Context()))
 			}
 		}, 2*live + 2*scratchAllowance},
@@ -49,7 +49,7 @@ func testScratchIsCompacted(t *testing.T, y *yard) {
 			for round := range 16 {
 				equal(t, b.sh("echo >/in; cat /out"), "True\n")
 				c.capture(b)
-				if held := b.ScratchBytes(); held > c.most {
+				if held := b.Scratch.Bytes(); held > c.most {
 					t.Fatalf("after round %d it holds %d MiB of scratch for %d MiB", round, held>>20, live>>20)
 				}
 			}

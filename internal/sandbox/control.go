@@ -2,13 +2,23 @@ package sandbox
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
-// These let a host measure a sandbox and ration what it gets. The decisions are the host's.
+// Resources lets a host measure a sandbox and ration what it gets. The decisions are the host's.
+type Resources struct {
+	sandbox *Sandbox
+	// held is what Hold has asked for. holding orders the changes that apply it.
+	held    atomic.Bool
+	holding sync.Mutex
+	// cpuMicros is that of earlier runs. Sandbox.mu guards it.
+	cpuMicros uint64
+}
 
 // Activity says what a sandbox is doing.
 type Activity struct {
@@ -16,13 +26,19 @@ type Activity struct {
 	// LastCall is when its last call ended, and ResidentSince when it last started or woke.
 	LastCall, ResidentSince time.Time
 	Priority                jail.Priority
+	// LastRan is when the meter last found that it had used CPU. That is at most about a second late.
+	LastRan time.Time
 }
+
+// attendedLocked reports whether a call is under way. One that waits for a service is as good as none: an agent inside makes its whole rollout in one.
+func (s *Sandbox) attendedLocked() bool { return s.calls > 0 && !s.services.Waiting() }
 
 // Activity makes no system call.
 func (s *Sandbox) Activity() Activity {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a := Activity{Parked: s.run == nil, Waking: s.wakes > 0, InCall: s.calls > 0, LastCall: s.idleSince, ResidentSince: s.residentSince}
+	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.attendedLocked(), LastCall: s.idleSince, ResidentSince: s.residentSince}
+	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
 	if s.run != nil {
 		a.Priority = s.run.jail.Priority()
 	}
@@ -30,7 +46,8 @@ func (s *Sandbox) Activity() Activity {
 }
 
 // Memory returns what its processes hold, which is nothing while it is parked.
-func (s *Sandbox) Memory() cgroup.Memory {
+func (rs *Resources) Memory() cgroup.Memory {
+	s := rs.sandbox
 	r := s.current()
 	if r == nil {
 		return cgroup.Memory{}
@@ -39,14 +56,15 @@ func (s *Sandbox) Memory() cgroup.Memory {
 	r.lastTotal.Store(memory.Total)
 	paging := r.memory.OverheadBytes()
 	memory.Total, memory.Private, memory.Kernel = memory.Total+paging, memory.Private+paging, memory.Kernel+paging
-	s.noteMemory(memory.Private)
+	s.grown.noteMemory(memory.Private)
 	return memory
 }
 
 // CPUTime returns how much it has used since it came to this host.
-func (s *Sandbox) CPUTime() time.Duration {
+func (rs *Resources) CPUTime() time.Duration {
+	s := rs.sandbox
 	s.mu.Lock()
-	r, micros := s.run, s.cpuMicros
+	r, micros := s.run, rs.cpuMicros
 	s.mu.Unlock()
 	if r != nil {
 		micros += r.jail.Cgroup().CPUMicros()
@@ -55,8 +73,8 @@ func (s *Sandbox) CPUTime() time.Duration {
 }
 
 // RefusedForks counts the forks that its limit has refused since it last woke, and says whether it is anywhere near that limit now.
-func (s *Sandbox) RefusedForks() (refused uint64, manyThreads bool) {
-	r := s.current()
+func (rs *Resources) RefusedForks() (refused uint64, manyThreads bool) {
+	r := rs.sandbox.current()
 	if r == nil {
 		return 0, false
 	}
@@ -66,43 +84,44 @@ func (s *Sandbox) RefusedForks() (refused uint64, manyThreads bool) {
 }
 
 // CPUWeight is its share of a busy host. The usual one is 100.
-func (s *Sandbox) CPUWeight() uint32 { return s.limits.CpuWeight }
+func (rs *Resources) CPUWeight() uint32 { return rs.sandbox.limits.CpuWeight }
 
 // SetPriority lasts until the sandbox is parked. It never waits.
-func (s *Sandbox) SetPriority(priority jail.Priority) {
-	if r := s.current(); r != nil {
+func (rs *Resources) SetPriority(priority jail.Priority) {
+	if r := rs.sandbox.current(); r != nil {
 		r.jail.SetPriority(priority)
 	}
 }
 
 // Hold freezes the sandbox's processes, also after a wake, or lets them go. It can still be captured and destroyed.
 // Calls must not overlap.
-func (s *Sandbox) Hold(on bool) {
-	s.held.Store(on)
-	s.applyHold()
+func (rs *Resources) Hold(on bool) {
+	s := rs.sandbox
+	rs.held.Store(on)
+	rs.applyHold()
 	if on { // writing its files back takes blocks too
 		s.mu.Lock()
 		background := slices.Clone(s.background)
 		s.mu.Unlock()
 		callOff(background)
-		s.awaitFreeze()
+		rs.awaitFreeze()
 	}
 }
 
 // awaitFreeze gives system calls that were under way a moment to end. A write can sleep in the kernel while the disk is slow.
-func (s *Sandbox) awaitFreeze() {
+func (rs *Resources) awaitFreeze() {
 	const patience, interval = time.Second, 5 * time.Millisecond
-	r := s.current()
+	r := rs.sandbox.current()
 	for began := time.Now(); r != nil && r.jail.Cgroup().Freezing() && time.Since(began) < patience; {
 		time.Sleep(interval)
 	}
 }
 
-func (s *Sandbox) applyHold() {
-	s.holding.Lock()
-	defer s.holding.Unlock()
-	if r := s.current(); r != nil {
-		r.jail.Hold(s.held.Load())
+func (rs *Resources) applyHold() {
+	rs.holding.Lock()
+	defer rs.holding.Unlock()
+	if r := rs.sandbox.current(); r != nil {
+		r.jail.Hold(rs.held.Load())
 	}
 }
 

@@ -3,31 +3,66 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"os"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-func (s *Sandbox) currentDisk() *disk.Disk {
+// Disks is the disk that a sandbox has all its life, and the spare one that a run may have (room.go).
+type Disks struct {
+	sandbox      *Sandbox
+	tree         snapshot.Tree // the files that it started with
+	growth       *DiskGrowth   // as of Start
+	topBitInodes bool          // as in State
+
+	// These change only under the whole gate.
+	main  *disk.Disk  // and under Sandbox.mu
+	owner *jail.Owner // nil unless the runtime maps layers
+	users *os.File    // the owner's user namespace
+	root  *os.File    // a mount of main for file calls
+	will  will
+}
+
+// close frees them, with what main was. The caller holds the whole gate.
+func (ds *Disks) close(main *disk.Disk) {
+	closeFile(ds.root)
+	closeFile(ds.users)
+	ds.will.withdraw()
+	if main != nil {
+		if err := main.Close(); err != nil {
+			slog.Error("cannot free a sandbox's disk", "err", err)
+		}
+	}
+	if ds.owner != nil {
+		ds.owner.Close()
+	}
+}
+
+func (ds *Disks) current() *disk.Disk {
+	s := ds.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.disk
+	return ds.main
 }
 
 // DiskBytes is Usage().DiskBytes at a fraction of the cost.
 func (s *Sandbox) DiskBytes() uint64 {
-	if d := s.currentDisk(); d != nil {
+	if d := s.Disks.current(); d != nil {
 		return uint64(d.Used())
 	}
 	return 0
 }
 
 // Footprint is what its files mean for the host's disk.
-func (s *Sandbox) Footprint() disk.Footprint {
-	if d := s.currentDisk(); d != nil {
+func (ds *Disks) Footprint() disk.Footprint {
+	if d := ds.current(); d != nil {
 		footprint := d.Footprint()
-		s.noteFiles(footprint.Used)
-		if spare := s.spareDisk(); spare != nil {
+		ds.sandbox.grown.noteFiles(footprint.Used)
+		if spare := ds.spare(); spare != nil {
 			more := spare.Footprint()
 			footprint.Taken, footprint.Owed, footprint.Dirty = footprint.Taken+more.Taken, footprint.Owed+more.Owed, footprint.Dirty+more.Dirty
 		}
@@ -38,38 +73,40 @@ func (s *Sandbox) Footprint() disk.Footprint {
 
 // WriteBack frees the memory that holds the larger files that the sandbox has written. It waits for the disk.
 // It gives way to a call: a file that we hold open would keep its room on the disk after the call has deleted it.
-func (s *Sandbox) WriteBack() {
-	ctx, finish := s.untilCalled(context.Background())
+func (ds *Disks) WriteBack() {
+	ctx, finish := ds.sandbox.untilCalled(context.Background())
 	defer finish()
-	if d := s.currentDisk(); d != nil && ctx.Err() == nil {
+	ds.sandbox.captures.captureEarly(ctx)
+	if d := ds.current(); d != nil && ctx.Err() == nil {
 		d.WriteBack(ctx)
 	}
 }
 
 // DropNames frees the kernel's records of the files that the sandbox has looked at.
-func (s *Sandbox) DropNames() {
-	if d := s.currentDisk(); d != nil {
+func (ds *Disks) DropNames() {
+	if d := ds.current(); d != nil {
 		d.DropNames()
 	}
 }
 
 // DropCache frees the page cache of the large inherited files that only this sandbox has.
-func (s *Sandbox) DropCache(ctx context.Context) {
-	if d := s.currentDisk(); d != nil {
+func (ds *Disks) DropCache(ctx context.Context) {
+	if d := ds.current(); d != nil {
 		d.Lower().DropCache(ctx)
 	}
 }
 
-// PaceDisk keeps a sandbox that has written much from crowding the host's disk. Call it now and then.
-func (s *Sandbox) PaceDisk() {
-	if d := s.currentDisk(); d != nil {
+// Pace keeps a sandbox that has written much from crowding the host's disk. Call it now and then.
+func (ds *Disks) Pace() {
+	if d := ds.current(); d != nil {
 		d.Pace()
 	}
 }
 
-// checkDisk ends a sandbox whose disk has lost a write: it may have read wrong bytes since.
-func (s *Sandbox) checkDisk() error {
-	for _, d := range []*disk.Disk{s.currentDisk(), s.spareDisk()} {
+// check ends a sandbox whose disk has lost a write: it may have read wrong bytes since.
+func (ds *Disks) check() error {
+	s := ds.sandbox
+	for _, d := range []*disk.Disk{ds.current(), ds.spare()} {
 		if d == nil {
 			continue
 		}

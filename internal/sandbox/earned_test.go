@@ -46,7 +46,7 @@ func TestThePagersPageTablesCountForTheHost(t *testing.T) {
 	b.have("area.resize(24 << 30); area[::2 << 20]")
 	const tables = 48 << 20
 	eventually(t, "the guard counts them", func() bool { return b.rt.private.Load() > tables })
-	equal(t, b.Memory().Kernel > tables, true)
+	equal(t, b.Resources.Memory().Kernel > tables, true)
 	check(t, b.Park(t.Context()))
 	equal(t, b.rt.PagingBytes(), 0)
 }

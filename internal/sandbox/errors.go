@@ -64,21 +64,22 @@ func deniedByKernel(err error) bool {
 }
 
 // judgeRestore makes a denial of a failure that lies in the state. troubled says that reads have failed or waited meanwhile.
-func (s *Sandbox) judgeRestore(r *run, occasion process.Occasion, err error, troubled bool) error {
+func (l *launcher) judgeRestore(r *run, occasion process.Occasion, err error, troubled bool) error {
+	s := l.sandbox
 	if _, typed := errors.AsType[*connect.Error](err); typed {
 		return err
 	}
 	call, inCall := errors.AsType[*tracee.CallError](err)
 	switch killed := r.jail.Cgroup().OOMKills() > 0; {
-	case s.disk.Err() != nil || r.spare.Load() != nil && r.spare.Load().Err() != nil:
+	case s.Disks.main.Err() != nil || r.spare.Load() != nil && r.spare.Load().Err() != nil:
 		return api.Errorf(api.Unavailable, "its host has lost a write to the disk: %v", err)
 	case killed && r.limiter.Loss() != nil:
 		return api.Errorf(api.Refused, "its host ran out of memory: %v", err)
 	case killed:
-		return s.outgrewLimit(occasion)
+		return l.outgrewLimit(occasion)
 	case errors.Is(err, process.ErrCorrupt) && occasion != process.Waking && !s.trial: // it was made elsewhere
 		return err
-	case errors.Is(err, fds.ErrNoRoom), inCall && s.isOwnShortage(r, call):
+	case errors.Is(err, fds.ErrNoRoom), inCall && l.isOwnShortage(r, call):
 	case isAny(err, hostTroubles...), errors.As(err, new(*process.IncompatibleError)), troubled && !deniedByKernel(err):
 		return err
 	}
@@ -93,14 +94,14 @@ var hostTroubles = []error{
 }
 
 // isOwnShortage reports whether a call has run out of what only its own sandbox uses. A lock may be another's.
-func (s *Sandbox) isOwnShortage(r *run, call *tracee.CallError) bool {
+func (l *launcher) isOwnShortage(r *run, call *tracee.CallError) bool {
 	switch group := r.jail.Cgroup(); call.Nr {
 	case unix.SYS_MMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MUNMAP: // of mappings or addresses
 		const strict = "2\n"
 		mode, err := os.ReadFile("/proc/sys/vm/overcommit_memory")
 		return call.Errno == unix.ENOMEM && err == nil && string(mode) != strict
 	case unix.SYS_CLONE, unix.SYS_CLONE3:
-		return call.Errno == unix.EAGAIN && group.RefusedForks() > 0 && group.MaxProcesses() <= uint64(s.limits.Processes)+1 // with init
+		return call.Errno == unix.EAGAIN && group.RefusedForks() > 0 && group.MaxProcesses() <= uint64(l.sandbox.limits.Processes)+1 // with init
 	case unix.SYS_CONNECT, unix.SYS_SENDMSG, unix.SYS_SENDTO, unix.SYS_WRITE, // of room in a queue
 		unix.SYS_RT_SIGQUEUEINFO, unix.SYS_RT_TGSIGQUEUEINFO, unix.SYS_TIMER_CREATE:
 		return call.Errno == unix.EAGAIN
@@ -109,12 +110,13 @@ func (s *Sandbox) isOwnShortage(r *run, call *tracee.CallError) bool {
 }
 
 // outgrewLimit is for a restore that does not fit in the sandbox's memory. A fork may have been given a lower limit.
-func (s *Sandbox) outgrewLimit(occasion process.Occasion) error {
+func (l *launcher) outgrewLimit(occasion process.Occasion) error {
+	s := l.sandbox
 	const text = "the snapshot's processes need more memory than the limit of %d MiB"
 	if occasion == process.Forking {
-		return api.Errorf(api.LimitExceeded, text, s.memoryLimit().Bytes()>>20)
+		return api.Errorf(api.LimitExceeded, text, s.Resources.memoryLimit().Bytes()>>20)
 	}
-	return denial{api.Errorf(api.Unavailable, text, s.memoryLimit().Bytes()>>20)}
+	return denial{api.Errorf(api.Unavailable, text, s.Resources.memoryLimit().Bytes()>>20)}
 }
 
 // insist repeats a start that is denied. If it always is, the caller

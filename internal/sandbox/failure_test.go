@@ -40,7 +40,9 @@ var failureTests = map[string]func(*testing.T, *yard){
 			})
 		}()
 		<-started
-		rename := func(from, to string) { check(t, unix.Renameat(int(b.root.Fd()), from, int(b.root.Fd()), to)) }
+		rename := func(from, to string) {
+			check(t, unix.Renameat(int(b.Disks.root.Fd()), from, int(b.Disks.root.Fd()), to))
+		}
 		_, err := b.Stop(t.Context()) // unlike Park, it keeps wakes out meanwhile
 		check(t, err)
 		rename("proc", "old")
@@ -57,10 +59,10 @@ var failureTests = map[string]func(*testing.T, *yard){
 		y = y.untried(t)
 		b := y.create(t, nil)
 		// From outside, where nothing is mounted on it.
-		check(t, unix.Renameat(int(b.root.Fd()), "etc/passwd", int(b.root.Fd()), "dev/file"))
+		check(t, unix.Renameat(int(b.Disks.root.Fd()), "etc/passwd", int(b.Disks.root.Fd()), "dev/file"))
 		check(t, b.Park(t.Context()))
-		check(t, unix.Renameat(int(b.root.Fd()), "proc", int(b.root.Fd()), "old"))
-		check(t, unix.Renameat(int(b.root.Fd()), "dev/file", int(b.root.Fd()), "proc"))
+		check(t, unix.Renameat(int(b.Disks.root.Fd()), "proc", int(b.Disks.root.Fd()), "old"))
+		check(t, unix.Renameat(int(b.Disks.root.Fd()), "dev/file", int(b.Disks.root.Fd()), "proc"))
 		root := b.snapshot()
 		wantKind(t, b.Wake(t.Context()), api.Incompatible)
 		_, err := y.Start(t.Context(), root, Options{Child: true})

@@ -55,7 +55,8 @@ func (rt *Runtime) TakeOverFreeze() (release func()) {
 }
 
 // hideFreeze runs each thaw of r's jail. What cannot be hidden of a fault interrupts, however short that was.
-func (s *Sandbox) hideFreeze(r *run, thaw func()) {
+func (j *jobs) hideFreeze(r *run, thaw func()) {
+	s := j.sandbox
 	began := r.jail.FrozenAt()
 	fault := s.stalls.FaultSince(began)
 	if r.fenced.Swap(false) {

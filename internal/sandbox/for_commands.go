@@ -9,7 +9,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
-	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -28,18 +27,22 @@ func (r *run) forCommands() *command.Run {
 // forCommands is a sandbox as package command sees it.
 type forCommands struct{ *Sandbox }
 
-func (s forCommands) Now() int64          { return s.now() }
-func (s forCommands) WakeSoon()           { s.wakeSoon() }
-func (s forCommands) ReviewStandstill()   { s.reviewStandstill() }
-func (s forCommands) CheckDisk() error    { return s.checkDisk() }
+func (s forCommands) Now() int64          { return s.clock.now() }
+func (s forCommands) WakeSoon()           { s.parking.wakeSoon() }
+func (s forCommands) ReviewStandstill()   { s.jobs.reviewStandstill() }
+func (s forCommands) CheckDisk() error    { return s.Disks.check() }
 func (s forCommands) CheckOverrun() error { return s.checkOverrun() }
-func (s forCommands) EndWithInit()        { s.endWithInit(s.current()) }
-func (s forCommands) AwaitsHost() bool    { return s.awaitsHost() }
+func (s forCommands) EndWithInit()        { s.launcher.endWithInit(s.current()) }
+func (s forCommands) AwaitsHost() bool    { return s.jobs.awaitsHost() }
 func (s forCommands) LoseTo(cause error)  { s.loseTo(cause) }
 
-func (s forCommands) Inherited() int64 { return s.tree.DataBytes() + s.inheritedMemory }
+func (s forCommands) CPUTime() time.Duration { return s.Resources.CPUTime() }
 
-func (s forCommands) LookUpUser(name string) (files.User, error) { return s.rootFS().LookUpUser(name) }
+func (s forCommands) Inherited() int64 { return s.Disks.tree.DataBytes() + s.inheritedMemory }
+
+func (s forCommands) LookUpUser(name string) (files.User, error) {
+	return s.Disks.rootFS().LookUpUser(name)
+}
 
 func (s forCommands) Call(ctx context.Context, f func(context.Context) error) error {
 	return s.call(ctx, f)
@@ -55,8 +58,10 @@ func (s forCommands) Network() *api.Network {
 	return s.network
 }
 
+func (s forCommands) TakeServiceHarm() string { return s.services.TakeHarm() }
+
 func (s forCommands) TakeDiskFailure() (failed bool) {
-	for _, d := range []*disk.Disk{s.currentDisk(), s.spareDisk()} {
+	for _, d := range []*disk.Disk{s.Disks.current(), s.Disks.spare()} {
 		if d != nil && d.TakeFailure() {
 			failed = true
 		}
@@ -76,15 +81,10 @@ func (s forCommands) WhileStopped(atMost time.Duration, f func(context.Context))
 		if r == nil {
 			return nil, nil
 		}
-		defer r.jail.Excuse()()
-		frozen, err := r.processes.Freeze(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer s.stalls.Begin(stall.Pause, "its sandbox is stopped while its commands' output is read")()
-		defer frozen.Thaw()
-		f(ctx)
-		return nil, nil
+		return nil, s.captures.whileStopped(ctx, r, "its sandbox is stopped while its commands' output is read", func() error {
+			f(ctx)
+			return nil
+		})
 	}, nil)
 }
 

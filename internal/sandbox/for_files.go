@@ -12,18 +12,18 @@ import (
 func (s *Sandbox) Files() *files.Calls {
 	return &files.Calls{
 		Sandbox: forFiles{s}, User: s.spec.User, Workdir: s.spec.Workdir,
-		Tree: s.tree, Chunks: s.rt.cfg.Chunks, LeftImage: s.leftImage,
+		Tree: s.Disks.tree, Chunks: s.rt.cfg.Chunks, LeftImage: s.leftImage,
 	}
 }
 
 // rootFS needs the gate.
-func (s *Sandbox) rootFS() files.Root { return files.NewRoot(s.root, s.owner) }
+func (ds *Disks) rootFS() files.Root { return files.NewRoot(ds.root, ds.owner) }
 
 // forFiles is a sandbox as package files sees it.
 type forFiles struct{ *Sandbox }
 
 func (s forFiles) BeginCall() (end func())  { return s.beginCall() }
-func (s forFiles) WatchCopy() (done func()) { return s.watchCopy() }
+func (s forFiles) WatchCopy() (done func()) { return s.watchdog.watchCopy() }
 
 func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, files.Root) error) error {
 	return s.call(ctx, func(ctx context.Context) error {
@@ -31,8 +31,8 @@ func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, 
 			return err
 		}
 		return s.commands.Once(ctx, key, func(*command.Run) error {
-			err := f(ctx, s.rootFS())
-			return cmp.Or(s.checkDisk(), err)
+			err := f(ctx, s.Disks.rootFS())
+			return cmp.Or(s.Disks.check(), err)
 		})
 	})
 }
@@ -43,6 +43,6 @@ func (s forFiles) TellOfMarks(kind, path string, accepted bool) error {
 
 func (s forFiles) CopiedUp(ctx context.Context, inode uint64) error {
 	r := s.current()
-	defer r.jail.Excuse()()
+	defer r.jail.KeepThawed()()
 	return r.processes.CopiedUp(ctx, inode)
 }

@@ -8,22 +8,26 @@ import (
 
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/memlimit"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
-func (s *Sandbox) memoryLimit() memlimit.Limit {
+func (rs *Resources) memoryLimit() memlimit.Limit {
+	s := rs.sandbox
 	return memlimit.Limit{Own: s.limits.MemoryMb << 20, Host: s.rt.mostMemory}
 }
 
-func (s *Sandbox) newLimiter(r *run) *memlimit.Limiter {
+func (l *launcher) newLimiter(r *run) *memlimit.Limiter {
+	s := l.sandbox
+	r.memory.BeforeStop(func() func() { return s.stalls.Begin(stall.Pause, "its sandbox's memory is being brought back") })
 	return memlimit.New(memlimit.Run{
-		ID: s.id, Sandbox: forLimiter{s, r}, Limit: s.memoryLimit(),
+		ID: s.id, Sandbox: forLimiter{s, r}, Limit: s.Resources.memoryLimit(),
 		Jail: r.jail, Processes: r.processes, Memory: r.memory, OOM: r.kills, CPUMicros: r.jail.Cgroup().CPUMicros,
 	})
 }
 
 // watchLimit returns when the run has ended.
-func (s *Sandbox) watchLimit(r *run) {
-	defer panics.Recover(s.loseTo)
+func (l *launcher) watchLimit(r *run) {
+	defer panics.Recover(l.sandbox.loseTo)
 	r.limiter.Watch()
 }
 
@@ -60,7 +64,7 @@ func (s forLimiter) DropCopies() {
 			return nil, err
 		}
 		defer release()
-		return nil, s.offloadRun(ctx, s.limited)
+		return nil, s.parking.offloadRun(ctx, s.limited)
 	}, nil)
 	if err != nil {
 		slog.Debug("cannot drop the copies that a sandbox's processes have been given", "sandbox", s.id, "err", err)

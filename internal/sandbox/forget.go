@@ -11,7 +11,7 @@ import (
 // is only a copy of what the sandbox has. So if that may be what could not be read, the next builds on nothing, and
 // ForgetUnreadable reports that another try is worth making.
 func (s *Sandbox) ForgetUnreadable(err error) bool {
-	d := s.currentDisk()
+	d := s.Disks.current()
 	if d == nil || s.life.Err() != nil || !isAny(err, chunk.ErrCorrupt, blob.ErrNotFound, unix.EIO) {
 		return false
 	}

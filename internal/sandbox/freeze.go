@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -41,29 +42,43 @@ type freeze struct {
 }
 
 // freeze stops r's threads. askedIdle says that the caller has just called Idle, with the commands held.
-func (s *Sandbox) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdle bool) (_ *freeze, err error) {
+func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdle bool) (_ *freeze, err error) {
+	s := cs.sandbox
 	budget.Restart(ctx)
-	excused := r.jail.Excuse()
-	s.reviewStandstill()
+	excused := r.jail.KeepThawed()
+	s.jobs.reviewStandstill()
 	r.processes.SearchCode(ctx)
 	ranOn := s.stalls.Begin(stall.Pause, "its sandbox is being captured")
 	f := &freeze{sandbox: s, run: r, sink: sink, began: time.Now(), endHold: func() { ranOn(); excused() }}
-	s.commands.Hold()
+	s.commands.StopPipes()
 	if !askedIdle {
 		_, _, _ = r.processes.Idle() // for Pending.NextTimer, which is zero after an error
 	}
 	if f.frozen, err = r.processes.Freeze(ctx); err != nil {
-		s.commands.Release()
+		s.commands.StartPipes()
 		f.endHold()
 		return nil, err
 	}
-	f.at.clocks, f.checkKills = s.clocks(), s.watchFrozen(r)
+	s.services.StopSockets()
+	f.at.clocks, f.checkKills = s.clock.read(), cs.watchFrozen(r)
 	// A command that has ended must be in the table as such: no process is left to say so.
 	if err := r.jail.Sync(ctx); err != nil {
 		f.thaw()
 		return nil, err
 	}
 	return f, nil
+}
+
+// whileStopped runs f while r's threads are stopped, for work that reads nothing of them.
+func (cs *captures) whileStopped(ctx context.Context, r *run, reason string, f func() error) error {
+	defer r.jail.KeepThawed()()
+	frozen, err := r.processes.Freeze(ctx)
+	if err != nil {
+		return err
+	}
+	defer cs.sandbox.stalls.Begin(stall.Pause, reason)()
+	defer frozen.Thaw()
+	return f()
 }
 
 func (f *freeze) thaw() {
@@ -76,7 +91,8 @@ func (f *freeze) thaw() {
 	frozen.Thaw()
 	f.endHold()
 	f.at.stopped = time.Since(f.began)
-	f.sandbox.commands.Release()
+	f.sandbox.commands.StartPipes()
+	f.sandbox.services.StartSockets()
 }
 
 // readAll takes the commands, the files and the processes. how says only what becomes of the last.
@@ -84,10 +100,13 @@ func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOp
 	if f.at.commands, err = f.sandbox.commands.Save(ctx, leaves); err != nil {
 		return err
 	}
+	if f.at.requests, err = f.sandbox.services.Save(ctx, leaves); err != nil {
+		return err
+	}
 	var files sync.WaitGroup
 	files.Go(func() {
 		defer panics.Recover(func(cause error) { f.filesErr = cause })
-		f.at.tree, f.filesErr = f.sandbox.disk.Capture(ctx, f.sink)
+		f.at.tree, f.filesErr = f.sandbox.Disks.main.Capture(ctx, f.sink)
 	})
 	err = f.readProcesses(ctx, how)
 	files.Wait()
@@ -105,14 +124,15 @@ func (f *freeze) readProcesses(ctx context.Context, how process.CaptureOptions) 
 	s := f.sandbox
 	f.resets = f.run.jail.Network().Outbound() > 0
 	how.Reader, how.Sink, how.External = s.rt.cfg.Chunks, cmp.Or(how.Sink, f.sink), s.commands.Streams()
-	how.FailedReads, how.Unshared = s.rt.failedReads, s.wrote
+	maps.Copy(how.External, s.services.Streams())
+	how.FailedReads, how.Unshared = s.rt.failedReads, s.Scratch.wrote
 	if f.pending, err = f.frozen.Capture(ctx, how); err != nil {
 		return err
 	}
-	if s.commands.Ending() {
+	if s.commands.Ending() || s.services.Flowing() {
 		f.pending.NextTimer = 0
 	}
-	f.agenda = s.agendaOf(f.pending)
+	f.agenda = s.jobs.agendaOf(f.pending)
 	if f.resets {
 		f.resetMarks = s.commands.MarksFor(time.Now(), f.agenda.Sessions, connectionsReset)
 	}
@@ -123,21 +143,21 @@ func (f *freeze) readProcesses(ctx context.Context, how process.CaptureOptions) 
 func (f *freeze) draft() (err error) {
 	s, r := f.sandbox, f.run
 	if f.at.image, err = f.pending.Draft(); err == nil {
-		s.replaceHeld(&r.captured, imagePacks(f.at.image))
+		s.Scratch.replaceHeld(&r.captured, imagePacks(f.at.image))
 		r.capturedBytes = memoryBytes(f.at.image)
 	}
 	if err = cmp.Or(s.checkOverrun(), err); err != nil {
 		return err
 	}
-	s.learn(r)
-	return cmp.Or(s.refuseRoom(f.at.image.Room), f.filesErr)
+	s.hints.learn(r)
+	return cmp.Or(s.Disks.refuseRoom(f.at.image.Room), f.filesErr)
 }
 
 func (f *freeze) write(ctx context.Context) (*Capture, error) {
 	if err := f.draft(); err != nil {
 		return nil, err
 	}
-	return f.sandbox.write(ctx, f.sink, &f.at)
+	return f.sandbox.captures.write(ctx, f.sink, &f.at)
 }
 
 // kill follows the trial, as nothing has been taken from the processes until now, and leaves the sandbox parked.
@@ -150,20 +170,20 @@ func (f *freeze) kill(ctx context.Context, tried *Capture) (c *Capture, err erro
 	if err != nil && !f.pending.Consumed {
 		return nil, err
 	} else if err != nil {
-		defer s.wakeSoon()
+		defer s.parking.wakeSoon()
 	}
 	frozen := f.frozen
 	f.frozen = nil
 	defer f.endHold()
-	s.setImage(f.at.image, r.privateBytes())
-	s.agenda = f.agenda
+	s.parking.setImage(f.at.image, r.privateBytes())
+	s.jobs.agenda = f.agenda
 	if f.resets {
 		s.stalls.Interrupt(connectionsReset)
 		s.commands.Mark(f.resetMarks)
 	}
 	r.jail.Network().Doom()
 	frozen.Kill()
-	s.retire(r)
+	s.launcher.retire(r)
 	if c != nil {
 		c.Stopped = time.Since(f.began)
 	}
@@ -182,7 +202,7 @@ func (f *freeze) consume(ctx context.Context, draft *Capture) (c *Capture, err e
 	if err = cmp.Or(s.checkOverrun(), err); err != nil || draft == nil {
 		return nil, err
 	}
-	if c, err = s.write(ctx, f.sink, &f.at); err == nil {
+	if c, err = s.captures.write(ctx, f.sink, &f.at); err == nil {
 		c.Trial = draft.Trial
 	}
 	return c, err

@@ -28,19 +28,19 @@ func TestAHeldSandboxHoldsUpNoStrangersFirstWrite(t *testing.T) {
 		return r.exit.GetCode()
 	}
 	for _, other := range others {
-		stranger.Hold(true)
+		stranger.Resources.Hold(true)
 		at, err := stranger.read("/at")
 		check(t, err)
 		if code := write(other); code != 0 {
 			t.Fatalf("the control, another file: exit %d", code)
 		}
-		release := time.AfterFunc(5*time.Second, func() { stranger.Hold(false) }) // not even a kill ends the wait
+		release := time.AfterFunc(5*time.Second, func() { stranger.Resources.Hold(false) }) // not even a kill ends the wait
 		paths := strings.Fields(at)
 		if code := write(paths[len(paths)-1]); code != 0 {
 			t.Fatalf("the file that the stranger was at: exit %d", code)
 		}
 		release.Stop()
-		stranger.Hold(false)
+		stranger.Resources.Hold(false)
 		time.Sleep(10 * time.Millisecond)
 	}
 }

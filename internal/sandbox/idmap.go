@@ -41,14 +41,15 @@ func (rt *Runtime) mustMapLayers(ctx context.Context) (bool, error) {
 }
 
 // attach makes the sandbox's disk. The caller holds the whole gate.
-func (s *Sandbox) attach(ctx context.Context, tree snapshot.Tree, size int64) (_ *disk.Disk, err error) {
+func (ds *Disks) attach(ctx context.Context, tree snapshot.Tree, size int64) (_ *disk.Disk, err error) {
+	s := ds.sandbox
 	if s.rt.mapsLayers {
-		if s.owner, s.users, err = s.rt.jails.NewOwner(ctx); err != nil {
+		if ds.owner, ds.users, err = s.rt.jails.NewOwner(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if s.topBitInodes {
-		return s.rt.disks.AttachWithTopBit(ctx, tree, size, s.users)
+	if ds.topBitInodes {
+		return s.rt.disks.AttachWithTopBit(ctx, tree, size, ds.users)
 	}
-	return s.rt.disks.AttachMapped(ctx, tree, size, s.users)
+	return s.rt.disks.AttachMapped(ctx, tree, size, ds.users)
 }

@@ -40,10 +40,10 @@ func TestALateLimiterStillCounts(t *testing.T) {
 					check(t, unix.Kill(pid, unix.SIGKILL))
 				}
 			}
-			eventually(t, "the children's copies are gone", func() bool { return b.PrivateBytes() < 64<<20 })
+			eventually(t, "the children's copies are gone", func() bool { return b.Resources.PrivateBytes() < 64<<20 })
 			check(t, unix.Kill(holder, unix.SIGUSR1))
 			if late {
-				for began := time.Now(); b.PrivateBytes() < 395<<20 && time.Since(began) < 10*time.Second; {
+				for began := time.Now(); b.Resources.PrivateBytes() < 395<<20 && time.Since(began) < 10*time.Second; {
 					time.Sleep(10 * time.Millisecond)
 				}
 				time.Sleep(time.Second)
@@ -77,7 +77,7 @@ func TestNothingRunsBetweenACountAndItsCPUTime(t *testing.T) {
 		}
 		return after
 	}
-	killed, micros, err := l.Count(b.memoryLimit().Bytes())
+	killed, micros, err := l.Count(b.Resources.memoryLimit().Bytes())
 	check(t, err)
 	equal(t, killed, false)
 	equal(t, micros > 0, true)

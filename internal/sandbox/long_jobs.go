@@ -12,7 +12,7 @@ import (
 
 // A long job gives way to other sandboxes, and gets next to nothing if they want every core. The meter stops its deadline for that.
 // But that neither stops its own timers nor lets our deadline ever come, so one that has had under half of what it wanted,
-// and of what they had, has its weight back for a turn. See journal/bug-short-stalls.md.
+// and of what they had, has its weight back for a turn. See journal/bugs/short-stalls.md.
 
 const (
 	longJobInterval = 500 * time.Millisecond

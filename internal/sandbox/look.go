@@ -136,8 +136,9 @@ func (w *threadWatch) waiters(r *run) (threads []command.Thread) {
 }
 
 // awaitsHost reports whether the sandbox is being restored, or has a thread that may be waiting for its host.
-func (s *Sandbox) awaitsHost() bool {
-	if s.restoring() {
+func (j *jobs) awaitsHost() bool {
+	s := j.sandbox
+	if s.launcher.restoring() {
 		return true
 	}
 	r := s.current()
@@ -147,4 +148,7 @@ func (s *Sandbox) awaitsHost() bool {
 	})
 }
 
-func (s *Sandbox) restoring() bool { return s.is(starting) || s.Activity().Waking }
+func (l *launcher) restoring() bool {
+	s := l.sandbox
+	return s.is(starting) || s.Activity().Waking
+}

@@ -46,9 +46,9 @@ func (b box) wantInterrupted(exit *api.Exit, want bool) {
 
 func (b box) freezeFor(cause stall.Cause, d time.Duration) {
 	defer b.stalls.Begin(cause, "a test holds it")()
-	b.Hold(true)
+	b.Resources.Hold(true)
 	time.Sleep(d)
-	b.Hold(false)
+	b.Resources.Hold(false)
 }
 
 func TestFaultsThatJobsMeet(t *testing.T) {

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/command"
@@ -17,15 +18,18 @@ import (
 // threadInterval keeps the looks at a sandbox with very many threads to about a twentieth of a core.
 const threadInterval = 500 * time.Microsecond
 
-// A reading is what the meter knows of one sandbox, as of its last look. Only the meter's loop uses it.
+// A reading is what the meter knows of one sandbox, as of its last look. Only the meter's loop changes it.
 type reading struct {
-	at     time.Time
-	status *health.Status
-	look   stall.Look
+	sandbox *Sandbox
+	at      time.Time
+	status  *health.Status
+	look    stall.Look
 	// waitingSince is when the present run of looks that have found it waiting began.
 	waitingSince time.Time
 	run          *run
 	threads      threadWatch
+	// lastRan is for Activity, and counts from Runtime.began.
+	lastRan atomic.Int64
 }
 
 // waiters counts the threads of all sandboxes that wait for each part.
@@ -47,13 +51,13 @@ func (rt *Runtime) meter(ctx context.Context) {
 		if count := rt.stalls.Standstills(); count != standstills {
 			standstills = count
 			for _, s := range sandboxes {
-				s.reviewStandstill()
+				s.jobs.reviewStandstill()
 			}
 		}
 		var next waiters
 		for _, s := range sandboxes {
-			if status := rt.health.Status(); s.isDueForALook(status) {
-				s.measure(status, all)
+			if status := rt.health.Status(); s.reading.isDueForALook(status) {
+				s.reading.measure(status, all)
 			}
 			next.store += s.reading.look.Loading()
 			next.disk += s.reading.look.Writing()
@@ -62,20 +66,20 @@ func (rt *Runtime) meter(ctx context.Context) {
 	}
 }
 
-func (s *Sandbox) isDueForALook(status *health.Status) bool {
-	g := &s.reading
+func (g *reading) isDueForALook(status *health.Status) bool {
 	elapsed := time.Since(g.at)
 	if elapsed < time.Duration(len(g.threads.threads))*threadInterval {
 		return false
 	}
 	// A disk is often slow for a moment, and costs a job nothing until that has lasted.
 	troubled := status.Outage.Reason != "" || status.Store.Slow
-	return elapsed >= stall.JobInterval || troubled || g.look.Waiting() > 0 || s.stalls.Charging()
+	return elapsed >= stall.JobInterval || troubled || g.look.Waiting() > 0 || g.sandbox.stalls.Charging()
 }
 
 // measure looks at the sandbox, and charges it for the time since the last look.
-func (s *Sandbox) measure(status *health.Status, all waiters) {
-	g, r, now := &s.reading, s.current(), time.Now()
+func (g *reading) measure(status *health.Status, all waiters) {
+	s := g.sandbox
+	r, now := s.current(), time.Now()
 	since, conditions := g.at, status.Since(g.status)
 	conditions.Store.Waiting, conditions.Disk.Waiting = all.store, all.disk
 	if r != g.run {
@@ -89,11 +93,14 @@ func (s *Sandbox) measure(status *health.Status, all waiters) {
 			look.Delayed = 0
 		}
 	}
-	look.Restoring = s.restoring()
+	look.Restoring = s.launcher.restoring()
 	if g.look.Waiting() == 0 && !g.look.Restoring {
 		g.waitingSince = since
 	}
 	g.at, g.status, g.look = now, status, look
+	if look.Used > 0 {
+		g.lastRan.Store(int64(time.Since(s.rt.began)))
+	}
 
 	verdict := stall.Judge(look, conditions)
 	var waiting []command.Thread

@@ -12,8 +12,8 @@ func testHeldDebugger(t *testing.T, y *yard) {
 	finish := b.blockAWrite()
 	b.trace("$(cat /writer)")
 	end := b.stalls.Begin(stall.Host, "its host's disk is short")
-	b.Hold(true)
-	b.Hold(false)
+	b.Resources.Hold(true)
+	b.Resources.Hold(false)
 	end()
 	if r := finish(); r.out() != "1000000\n" && !r.exit.Stalled.GetInterrupted() {
 		t.Errorf("the write ended after %s bytes", strings.TrimSpace(r.out()))
@@ -25,8 +25,8 @@ func testDebuggerEarnsNothing(t *testing.T, y *yard) {
 	finish := b.blockAWrite()
 	b.trace("$(cat /writer)")
 	end := b.stalls.Begin(stall.Own, "it has filled its host's disk")
-	b.Hold(true)
-	b.Hold(false)
+	b.Resources.Hold(true)
+	b.Resources.Hold(false)
 	end()
 	b.wantInterrupted(finish().exit, false)
 }

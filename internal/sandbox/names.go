@@ -13,7 +13,7 @@ func (rt *Runtime) ReclaimNames(most uint64) {
 	work.SetLimit(atOnce)
 	for _, s := range rt.list() {
 		work.Go(func() error {
-			if d := s.currentDisk(); d != nil && !s.held.Load() { // writing back takes blocks
+			if d := s.Disks.current(); d != nil && !s.Resources.held.Load() { // writing back takes blocks
 				d.WriteBackNames(min(manyNames, most) / nameBytes)
 			}
 			if r := s.current(); r != nil && r.jail.Cgroup().Names() > manyNames {

@@ -97,4 +97,7 @@ func (rt *Runtime) denies(addr netip.Addr) bool {
 }
 
 // ResetConnections resets all the sandboxes' connections with the outside, and discards what they have not sent.
-func (rt *Runtime) ResetConnections() { rt.jails.ResetConnections() }
+func (rt *Runtime) ResetConnections() {
+	rt.jails.ResetConnections()
+	rt.services.Reset()
+}

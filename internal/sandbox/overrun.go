@@ -31,7 +31,8 @@ func (s *Sandbox) checkOverrun() error {
 // watchFrozen is for a sandbox whose processes have just been stopped. It gives them headroom, and returns a function,
 // to be called before they run again, that ends the sandbox if one has been killed for memory all the same.
 // That was our doing, even at its own limit, and another try would save the sandbox without it.
-func (s *Sandbox) watchFrozen(r *run) (check func() error) {
+func (cs *captures) watchFrozen(r *run) (check func() error) {
+	s := cs.sandbox
 	settle := r.limiter.RaiseHeadroom()
 	kills := r.jail.Cgroup().OOMKills()
 	return func() error {

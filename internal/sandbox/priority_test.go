@@ -36,12 +36,12 @@ func testPriorities(t *testing.T, y *yard) {
 	y.stop() // the test sets the limit on all
 	y.work.Wait()
 	b, other := y.create(t, nil), y.create(t, nil)
-	b.SetPriority(jail.Background)
+	b.Resources.SetPriority(jail.Background)
 	eventually(t, "it gives way", func() bool { return givesWay(b) })
 	equal(t, hasQuota(b), false)
 	equal(t, givesWay(other), false)
 
-	b.SetPriority(jail.Throttled)
+	b.Resources.SetPriority(jail.Throttled)
 	throttles := jail.QuotasAreSafe()
 	eventually(t, "it has a quota, where that is safe", func() bool { return hasQuota(b) == throttles })
 	equal(t, hasQuota(other), false)
@@ -52,13 +52,13 @@ func testPriorities(t *testing.T, y *yard) {
 	check(t, y.jails.SetCPULimit(0))
 	equal(t, hasQuota(b), throttles)
 
-	done := b.current().jail.Excuse() // as for a capture
+	done := b.current().jail.KeepThawed() // as for a capture
 	equal(t, givesWay(b), false)
 	equal(t, hasQuota(b), false)
 	done()
 	equal(t, givesWay(b), true)
 	equal(t, hasQuota(b), throttles)
 
-	b.SetPriority(jail.Normal)
+	b.Resources.SetPriority(jail.Normal)
 	eventually(t, "it has its weight back", func() bool { return !givesWay(b) && !hasQuota(b) })
 }

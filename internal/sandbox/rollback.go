@@ -10,7 +10,7 @@ import (
 // TryRollback restores root on trial, with the sandbox's limits, while the sandbox runs on. It fails only if root is
 // damaged or will not restore. Whatever else goes wrong can pass, and then a later start succeeds.
 func (s *Sandbox) TryRollback(ctx context.Context, root snapshot.Root) error {
-	err := s.restoreOnTrial(ctx, &Capture{Root: root}, forSnapshot)
+	err := s.trials.restore(ctx, &Capture{Root: root}, forRollback)
 	if kind := api.KindOf(err); kind == api.Corrupt || kind == api.Incompatible || kind == api.LimitExceeded {
 		return err
 	}

@@ -31,25 +31,25 @@ func diskFor(limit int64, room fds.Room) (size, free int64) {
 }
 
 // refuseRoom bounds what a sandbox can gain in that way, however often it is restored.
-func (s *Sandbox) refuseRoom(room fds.Room) error {
+func (ds *Disks) refuseRoom(room fds.Room) error {
 	const small = 1 << 30 // on any host
-	most := (mostGrowth+1)*s.growth.Limit + small
-	if room.Holes > max(most-s.growth.Bytes, 0) {
+	most := (mostGrowth+1)*ds.growth.Limit + small
+	if room.Holes > max(most-ds.growth.Bytes, 0) {
 		return api.Errorf(api.Uncapturable, "a restore would have to fill %d MiB of holes in the files that are open for writing", room.Holes>>20)
 	}
-	if room.Inherited > most+s.growth.FirstBytes {
+	if room.Inherited > most+ds.growth.FirstBytes {
 		return api.Errorf(api.Uncapturable, "a restore would have to write %d MiB of inherited files that are in use, and deleted or replaced", room.Inherited>>20)
 	}
 	return nil
 }
 
 // attachSpare gives a run its spare disk, if it needs one, and returns a mount of that for the restore.
-func (s *Sandbox) attachSpare(ctx context.Context, r *run, room fds.Room) (*os.File, error) {
+func (ds *Disks) attachSpare(ctx context.Context, r *run, room fds.Room) (*os.File, error) {
 	if room.Inherited == 0 || withMetadata(room.Inherited) <= room.Free/smallPart {
 		return nil, nil
 	}
 	const unit = 64 << 20 // keeps the pool's sizes few
-	d, err := s.rt.disks.AttachMapped(ctx, snapshot.Tree{}, (withMetadata(room.Inherited)/unit+1)*unit, s.users)
+	d, err := ds.sandbox.rt.disks.AttachMapped(ctx, snapshot.Tree{}, (withMetadata(room.Inherited)/unit+1)*unit, ds.users)
 	if err != nil {
 		return nil, err
 	}
@@ -58,16 +58,16 @@ func (s *Sandbox) attachSpare(ctx context.Context, r *run, room fds.Room) (*os.F
 	if err != nil {
 		return nil, err
 	}
-	if err := r.jail.MapMount(int(mount.Fd()), s.owner != nil); err != nil {
+	if err := r.jail.MapMount(int(mount.Fd()), ds.owner != nil); err != nil {
 		closeFile(mount)
 		return nil, err
 	}
 	return mount, nil
 }
 
-// spareDisk returns nil if the sandbox has none now.
-func (s *Sandbox) spareDisk() *disk.Disk {
-	if r := s.current(); r != nil {
+// spare returns nil if the sandbox has none now.
+func (ds *Disks) spare() *disk.Disk {
+	if r := ds.sandbox.current(); r != nil {
 		return r.spare.Load()
 	}
 	return nil

@@ -10,7 +10,7 @@
 //   - A capture is restored once, on trial, before it is given out and before anything is taken from its processes (trial.go).
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
-// Lock order: Sandbox.waking, Sandbox.gate, Sandbox.holding, Sandbox.reviewing, command.Table.mu, Sandbox.mu, Runtime.mu.
+// Lock order: parking.waking, Sandbox.gate, Resources.holding, jobs.reviewing, command.Table.mu, Sandbox.mu, Runtime.mu.
 // Sandbox.mu is never held across a call that a sandbox could make wait.
 package sandbox
 
@@ -43,6 +43,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -100,6 +101,7 @@ type Runtime struct {
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	commands *command.Host
+	services *service.Host
 	stalls   *stall.Tracker
 	health   *health.Monitor
 	grown    hostGrowth
@@ -131,6 +133,7 @@ type Runtime struct {
 	work sync.WaitGroup
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
+	fetches  atomic.Int32 // under way, with their afterthoughts
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed
@@ -178,6 +181,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
 	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk, Store: cfg.Store})
+	rt.services = rt.newServiceHost()
 	rt.commands = command.NewHost(cfg.Ceiling, cfg.StreamMemory, cfg.Dir, cfg.AdmitCapture)
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)
 	rt.mostMemory, rt.connect = uint64(releaseBelow*float64(limit)), (*command.Table).Connect
@@ -231,6 +235,7 @@ func (rt *Runtime) Close() error {
 	rt.stop()
 	rt.work.Wait()
 	rt.commands.Close()
+	rt.services.Close()
 	rt.overruns.Close()
 	return errors.Join(rt.jails.Close(), rt.disks.Close(), rt.pager.Close())
 }
@@ -281,15 +286,16 @@ func (rt *Runtime) WaitForStore() { rt.waitsForStore.Store(true) }
 func (rt *Runtime) failOwner(f lazyfs.Failure) {
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {
-		if s.awaits(owner, f.Paths) {
+		if s.Disks.awaits(owner, f.Paths) {
 			s.giveUpReading(f.Err, s.end)
 		}
 	}
 }
 
 // failMemory is told that a page of r cannot be had. Damage to the host's own copy of it leaves the files alone.
-func (s *Sandbox) failMemory(r *run, why error) {
-	woken := slices.ContainsFunc(r.mapped, s.wrote)
+func (l *launcher) failMemory(r *run, why error) {
+	s := l.sandbox
+	woken := slices.ContainsFunc(r.mapped, s.Scratch.wrote)
 	if !s.is(starting) && (errors.Is(why, pager.ErrDamaged) || woken && isAny(why, chunk.ErrCorrupt, blob.ErrNotFound)) {
 		s.giveUpReading(why, s.loseMemory)
 	} else {
@@ -299,8 +305,8 @@ func (s *Sandbox) failMemory(r *run, why error) {
 
 // giveUpReading has stop deal with a sandbox that waits for data which cannot be had.
 func (s *Sandbox) giveUpReading(why error, stop func(reason error)) {
-	if errors.Is(why, pager.ErrOverhead) && s.memoryLimit().HostIsTooSmall() {
-		s.end(s.memoryLimit().OutgrewHost())
+	if errors.Is(why, pager.ErrOverhead) && s.Resources.memoryLimit().HostIsTooSmall() {
+		s.end(s.Resources.memoryLimit().OutgrewHost())
 		return
 	}
 	if errors.Is(why, pager.ErrOverhead) {
@@ -317,14 +323,15 @@ func (s *Sandbox) giveUpReading(why error, stop func(reason error)) {
 }
 
 // awaits reports whether a read of those attachments, by a jail with that first id, holds the sandbox up.
-func (s *Sandbox) awaits(firstID int, paths []string) bool {
+func (ds *Disks) awaits(firstID int, paths []string) bool {
+	s := ds.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.residentSince.IsZero() {
 		return s.run != nil && s.run.jail.FirstID() == firstID
 	}
 	// Its jail is not known yet. But before a jail starts, all inits look up the same few names.
-	return s.disk != nil && slices.Contains(paths, s.disk.Lower().Path) && s.rt.jails.IsStarting(firstID)
+	return s.Disks.main != nil && slices.Contains(paths, s.Disks.main.Lower().Path) && s.rt.jails.IsStarting(firstID)
 }
 
 func (rt *Runtime) failedReads(ctx context.Context) (int64, error) {

@@ -30,7 +30,7 @@ func withoutProcesses(state *State) *State {
 
 // StopForFiles is Stop for a sandbox that does not wake. The capture leaves out its processes, which it keeps.
 func (s *Sandbox) StopForFiles(ctx context.Context) (*Capture, error) {
-	return s.stopWith(ctx, s.captureFiles)
+	return s.captures.stopWith(ctx, s.captures.captureFiles)
 }
 
 // StopWithoutProcesses is the last resort for a sandbox that Stop cannot capture. It kills the processes, all at
@@ -38,14 +38,15 @@ func (s *Sandbox) StopForFiles(ctx context.Context) (*Capture, error) {
 // calls fail until Destroy. It may be called again.
 func (s *Sandbox) StopWithoutProcesses(ctx context.Context) (*Capture, error) {
 	s.move(dropped)
-	if r := s.current(); r != nil && s.whenStuck().Err() != nil {
+	if r := s.current(); r != nil && s.watchdog.whenStuck().Err() != nil {
 		r.jail.Kill() // which frees the gate
 	}
-	c, err := watched(ctx, s, s.stopWithoutProcesses, (*Capture).Release)
+	c, err := watched(ctx, s, s.captures.stopWithoutProcesses, (*Capture).Release)
 	return c, s.explain(err)
 }
 
-func (s *Sandbox) stopWithoutProcesses(ctx context.Context) (*Capture, error) {
+func (cs *captures) stopWithoutProcesses(ctx context.Context) (*Capture, error) {
+	s := cs.sandbox
 	if err := s.gate.Acquire(ctx, wholeGate); err != nil {
 		return nil, err
 	}
@@ -53,52 +54,55 @@ func (s *Sandbox) stopWithoutProcesses(ctx context.Context) (*Capture, error) {
 	if err := s.life.Err(); err != nil {
 		return nil, err
 	}
-	s.dropProcesses()
-	return s.captureFiles(ctx)
+	s.parking.dropProcesses()
+	return cs.captureFiles(ctx)
 }
 
 // captureFiles leaves out more and more of what it has no room for, until the rest fits.
-func (s *Sandbox) captureFiles(ctx context.Context) (c *Capture, err error) {
+func (cs *captures) captureFiles(ctx context.Context) (c *Capture, err error) {
 	var allowance disk.Allowance
 	for again := true; again; allowance, again = allowance.After(err) {
-		c, err = s.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
-			return s.takeFiles(ctx, sink, allowance)
+		c, err = cs.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+			return cs.takeFiles(ctx, sink, allowance)
 		})
 	}
 	return c, err
 }
 
-func (s *Sandbox) takeFiles(ctx context.Context, sink *pack.ScratchWriter, allowance disk.Allowance) (_ *Capture, err error) {
+func (cs *captures) takeFiles(ctx context.Context, sink *pack.ScratchWriter, allowance disk.Allowance) (_ *Capture, err error) {
+	s := cs.sandbox
 	if budget.IsAlone(ctx) {
 		sink.UseReserve()
 	}
 	if s.LostMemory() != nil {
-		s.dropProcesses() // unless loseMemory has had the gate already
+		s.parking.dropProcesses() // unless loseMemory has had the gate already
 		// The last capture's scratch may be damaged too, and nothing would read it before the disk is given up.
-		s.disk.Retain(func(int64) bool { return false })
+		s.Disks.main.Retain(func(int64) bool { return false })
 	}
 	if !s.Parked() {
 		return nil, api.Errorf(api.Unavailable, "the sandbox has woken meanwhile")
 	}
-	s.reviewAgenda()
-	at := &instant{clocks: s.clocks(), image: &process.Image{}}
+	s.jobs.reviewAgenda()
+	at := &instant{clocks: s.clock.read(), image: &process.Image{}}
 	if at.commands, err = s.commands.Save(ctx, true); err != nil {
 		return nil, err
 	}
 	at.commands.Commands = nil // but their keys stay, so that none runs twice
-	if at.tree, at.leftOut, err = s.disk.Salvage(ctx, sink, allowance); err != nil {
+	if at.tree, at.leftOut, err = s.Disks.main.Salvage(ctx, sink, allowance); err != nil {
 		return nil, err
 	}
-	return s.write(ctx, sink, at)
+	return cs.write(ctx, sink, at)
 }
 
 // dropProcesses needs the whole gate.
-func (s *Sandbox) dropProcesses() {
+func (p *parking) dropProcesses() {
+	s := p.sandbox
 	if r := s.current(); r != nil {
-		s.commands.Hold() // these deaths are no results
-		s.retire(r)
+		s.commands.StopPipes() // these deaths are no results
+		s.launcher.retire(r)
 	}
-	s.setImage(&process.Image{}, 0)
+	s.services.Close()
+	s.parking.setImage(&process.Image{}, 0)
 }
 
 // LostMemory returns what calls are told once the sandbox's processes have been killed for damage to their memory, or nil.
@@ -129,7 +133,7 @@ func (s *Sandbox) loseMemory(damage error) {
 		_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context
 		defer s.gate.Release(wholeGate)
 		if s.life.Err() == nil {
-			s.dropProcesses()
+			s.parking.dropProcesses()
 		}
 	}()
 }

@@ -3,8 +3,6 @@ package sandbox
 import (
 	"cmp"
 	"context"
-	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,14 +13,11 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/panics"
-	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
-	"github.com/forkyard/forkyard/internal/store/pack"
-	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 const (
@@ -34,93 +29,55 @@ const (
 	levelOneProcesses = 1024
 )
 
-// A Sandbox is resident or parked. It is safe for concurrent use.
+// A Sandbox is resident or parked. It is safe for concurrent use. It has the gate, the stage and the calls itself, and a part for each other concern.
 type Sandbox struct {
 	rt       *Runtime
 	id       string
 	level    level.Level
-	growth   *DiskGrowth // as of Start
 	spec     *api.Spec
 	limits   *api.Limits
-	tree     snapshot.Tree // the files that it started with
-	origin   []pack.ID
-	offsets  jail.Clocks // as of Start; see clockOffsets
-	commands *command.Table
-	stalls   *stall.Meter
 	warnings []string
 	trial    bool // see Options
 	// inheritedMemory is the bytes of the memory that it started with.
 	inheritedMemory int64
-	// topBitInodes is as in State.
-	topBitInodes bool
-	// rewound is by how many nanoseconds its restore has put its clocks back.
-	rewound atomic.Int64
 	// leftImage is when it or an ancestor was started from an image.
 	leftImage time.Time
 	fromImage bool // see Options
 
-	grown   ownGrowth
-	reading reading
-	// reviewing is held throughout reviewStandstill.
-	reviewing sync.Mutex
-
-	// held is what Hold has asked for. holding orders the changes that apply it.
-	held    atomic.Bool
-	holding sync.Mutex
-	// progress is when a capture last made any, counted from Runtime.began.
-	progress atomic.Int64
-	// sink is that of the capture under way, or nil.
-	sink atomic.Pointer[pack.ScratchWriter]
-	// lostMemory is set by loseMemory.
-	lostMemory atomic.Pointer[error]
-	// parkTrial is for ParkTrial.
-	parkTrial atomic.Value
-	// scratchHeld is for ScratchBytes.
-	scratchHeld atomic.Uint64
+	Disks     Disks
+	Resources Resources
+	Scratch   Scratch
+	commands  *command.Table
+	services  *service.Table
+	stalls    *stall.Meter
+	launcher  launcher
+	captures  captures
+	parking   parking
+	trials    trials
+	watchdog  watchdog
+	hints     hints
+	jobs      jobs
+	clock     clock
+	grown     ownGrowth
+	reading   reading
 
 	// life ends, with the reason, when the sandbox fails or is destroyed.
 	life   context.Context
 	finish context.CancelCauseFunc
-	waking *semaphore.Weighted
 	gate   *semaphore.Weighted
+	// lostMemory is set by loseMemory.
+	lostMemory atomic.Pointer[error]
 
-	// These change only under the whole gate.
-	disk  *disk.Disk
-	owner *jail.Owner    // nil unless the runtime maps layers
-	users *os.File       // the owner's user namespace
-	root  *os.File       // a mount of it for file calls
-	image *process.Image // what to wake from; its packs are held
-	ran   bool           // its programs have been let go
-	// beforeRunning is as in Options, until it has been called.
-	beforeRunning func() error
-	// agenda is that of the processes that it starts or wakes with.
-	agenda *Agenda
-	// hotMemory is the addresses that its processes read first after a start.
-	hotMemory []snapshot.Range
-	// keptFiles and keptImage are the daemon's memory in the disk's last capture, and in image.
-	keptFiles, keptImage budget.Kept
-
+	// mu also guards the fields of its parts that say so.
 	mu      sync.Mutex
 	run     *run // nil when parked; changes under the whole gate too
 	network *api.Network
 	stage   atomic.Int32 // may be read without mu
-	// endStop ends the hold that Stop began.
-	endStop func()
-	// stuck is ended by getStuck, and then replaced when the work that was left behind ends (watchdog.go).
-	stuck    context.Context
-	getStuck context.CancelFunc
 	// background has the tasks that are under way, and give way to a call.
-	background []*backgroundTask
-	calls      int
-	idleSince  time.Time
-	// wakes counts the callers that wait for it to wake.
-	wakes         int
+	background    []*backgroundTask
+	calls         int
+	idleSince     time.Time
 	residentSince time.Time
-	alarm         *time.Timer // wakes it when parked
-	wakeBytes     uint64
-	cpuMicros     uint64 // of earlier runs
-
-	will will
 }
 
 // Warnings says what the pause that the sandbox was started from could not keep as it was.
@@ -142,7 +99,7 @@ func (s *Sandbox) bind(ctx context.Context) (context.Context, func()) {
 // explain turns err into an api error. Once the sandbox has ended, that is the reason for any.
 func (s *Sandbox) explain(err error) error {
 	if isAny(err, disk.ErrDamaged, disk.ErrExhausted) {
-		_ = s.checkDisk() // the reason is returned below
+		_ = s.Disks.check() // the reason is returned below
 	}
 	if err != nil && s.life.Err() != nil {
 		return context.Cause(s.life)
@@ -152,7 +109,7 @@ func (s *Sandbox) explain(err error) error {
 
 // acquire takes that much of the gate of a sandbox that has not ended.
 func (s *Sandbox) acquire(ctx context.Context, weight int64) error {
-	if err := s.awaitGate(ctx, weight); err != nil {
+	if err := s.watchdog.awaitGate(ctx, weight); err != nil {
 		return err
 	}
 	if err := s.life.Err(); err != nil {
@@ -192,6 +149,12 @@ func (s *Sandbox) beginCall() (end func()) {
 	}
 }
 
+func (s *Sandbox) inCall() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.calls > 0
+}
+
 // inside runs f while the sandbox is resident and no capture can begin.
 // f must not wait for a client, or for a program.
 func (s *Sandbox) inside(ctx context.Context, f func(*run) error) error {
@@ -204,7 +167,7 @@ func (s *Sandbox) inside(ctx context.Context, f func(*run) error) error {
 			return f(r)
 		}
 		s.gate.Release(1)
-		if err := s.wake(ctx); err != nil {
+		if err := s.parking.wake(ctx); err != nil {
 			return err
 		}
 	}
@@ -221,16 +184,16 @@ func (s *Sandbox) IdleSince() time.Time {
 }
 
 // PrivateBytes is Usage().PrivateBytes at a fraction of the cost.
-func (s *Sandbox) PrivateBytes() uint64 {
-	if r := s.current(); r != nil {
+func (rs *Resources) PrivateBytes() uint64 {
+	if r := rs.sandbox.current(); r != nil {
 		return r.privateBytes()
 	}
 	return 0
 }
 
 // WrittenBytes is the part of PrivateBytes that is not the kernel's.
-func (s *Sandbox) WrittenBytes() uint64 {
-	if r := s.current(); r != nil {
+func (rs *Resources) WrittenBytes() uint64 {
+	if r := rs.sandbox.current(); r != nil {
 		memory, _ := r.jail.Cgroup().Memory() // a group that is gone holds nothing
 		return memory.Private - min(memory.Private, memory.Kernel)
 	}
@@ -238,7 +201,9 @@ func (s *Sandbox) WrittenBytes() uint64 {
 }
 
 // CaptureBytes is about the most that capturing it now would write to scratch.
-func (s *Sandbox) CaptureBytes() uint64 { return s.PrivateBytes() + s.OffloadedBytes() + s.DiskBytes() }
+func (s *Sandbox) CaptureBytes() uint64 {
+	return s.Resources.PrivateBytes() + s.OffloadedBytes() + s.DiskBytes()
+}
 
 // OffloadedBytes is the memory that it has written and that is now on the host's disk, or kept as deltas.
 func (s *Sandbox) OffloadedBytes() uint64 {
@@ -251,10 +216,11 @@ func (s *Sandbox) OffloadedBytes() uint64 {
 // Usage measures the sandbox without waking it.
 func (s *Sandbox) Usage() *api.Usage {
 	s.mu.Lock()
-	r, d := s.run, s.disk
-	usage := &api.Usage{Parked: r == nil, CpuUs: s.cpuMicros, Warnings: s.warnings}
+	r, d := s.run, s.Disks.main
+	usage := &api.Usage{Parked: r == nil, CpuUs: s.Resources.cpuMicros, Warnings: s.warnings}
 	s.mu.Unlock()
 	usage.Held = s.stalls.Reason()
+	usage.Warnings = slices.Concat(usage.Warnings, s.services.Troubles())
 	if d != nil {
 		usage.DiskBytes = uint64(d.Used())
 	}
@@ -270,6 +236,9 @@ func (s *Sandbox) Usage() *api.Usage {
 // Done is closed once the sandbox has failed as a whole or been destroyed.
 func (s *Sandbox) Done() <-chan struct{} { return s.life.Done() }
 
+// AfterEnd is context.AfterFunc for Done.
+func (s *Sandbox) AfterEnd(f func()) (stop func() bool) { return context.AfterFunc(s.life, f) }
+
 // Err is nil until Done, and then ErrClosed or why the sandbox failed.
 func (s *Sandbox) Err() error { return context.Cause(s.life) }
 
@@ -282,7 +251,7 @@ func (s *Sandbox) end(reason error) {
 	r, keptGate := s.run, s.is(saving, savingFiles)
 	s.finish(reason)
 	first := s.moveLocked(finished)
-	s.setAlarmLocked(process.Never)
+	s.parking.setAlarmLocked(process.Never)
 	s.mu.Unlock()
 	if r != nil {
 		r.jail.Kill()
@@ -301,26 +270,18 @@ func (s *Sandbox) free() {
 	_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context
 	defer s.gate.Release(wholeGate)
 	s.mu.Lock()
-	r, d := s.run, s.disk
-	s.run, s.disk = nil, nil
+	r, d := s.run, s.Disks.main
+	s.run, s.Disks.main = nil, nil
 	s.mu.Unlock()
 	if r != nil {
 		r.close()
 	}
 	s.commands.Close()
+	s.services.Close()
 	s.stalls.Close()
-	closeFile(s.root)
-	closeFile(s.users)
-	if s.will.withdraw(); d != nil {
-		if err := d.Close(); err != nil {
-			slog.Error("cannot free a sandbox's disk", "err", err)
-		}
-	}
-	if s.owner != nil {
-		s.owner.Close()
-	}
-	s.rt.cfg.Scratch.Release(slices.Concat(s.origin, imagePacks(s.image)))
-	s.image = nil
-	s.rt.budget.Keep(&s.keptFiles, 0)
-	s.rt.budget.Keep(&s.keptImage, 0)
+	s.Disks.close(d)
+	s.rt.cfg.Scratch.Release(slices.Concat(s.Scratch.origin, imagePacks(s.parking.image)))
+	s.parking.image = nil
+	s.rt.budget.Keep(&s.captures.keptFiles, 0)
+	s.rt.budget.Keep(&s.parking.keptImage, 0)
 }

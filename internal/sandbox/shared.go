@@ -38,6 +38,9 @@ func (rt *Runtime) readAheadRoom() uint64 {
 	return upTo - min(upTo, rt.pager.CopiedBytes())
 }
 
+// RationReturns says how much offloaded memory may begin to come back before the next call.
+func (rt *Runtime) RationReturns(bytes uint64) { rt.pager.Ration(bytes) }
+
 // noteUse tells the pager when each sandbox was last in a call, since pages that are mapped cause no faults.
 func (rt *Runtime) noteUse() {
 	for _, s := range rt.list() {

@@ -74,7 +74,7 @@ func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 		// A restore copies up a file that has a writer, which this one gets from outside.
 		b.sh("touch /held; sleep 1000 3>>/held >/dev/null 2>&1 & until [ -e /proc/$!/fd/3 ]; do :; done")
 		b.parkWhenIdle()
-		check(t, unix.Renameat(int(b.root.Fd()), "large", int(b.root.Fd()), "held"))
+		check(t, unix.Renameat(int(b.Disks.root.Fd()), "large", int(b.Disks.root.Fd()), "held"))
 		pauseMeanwhile(t, y, b, func(b box) error { return b.Wake(t.Context()) })
 	})
 }
@@ -100,8 +100,8 @@ func testACaptureWaitsForASlowFill(t *testing.T, y *yard) {
 	b.sh("mkdir /w; for f in {1..8}; do yes | head -c 64K >/w/$f; done") // a busy host may decline to fill one
 	b = b.move(y)
 	b.sh("true")
-	slow := &slowFiller{Filler: b.disk, delay: 12 * time.Second, began: make(chan struct{})} // longer than a freeze waits for a thread
-	b.current().processes.SetDisk(process.Disk{Tree: b.tree, Reader: y.cfg.Chunks, OpenWritten: b.disk.OpenWritten, Filler: slow, Copying: b.watchCopy})
+	slow := &slowFiller{Filler: b.Disks.main, delay: 12 * time.Second, began: make(chan struct{})} // longer than a freeze waits for a thread
+	b.current().processes.SetDisk(process.Disk{Tree: b.Disks.tree, Reader: y.cfg.Chunks, OpenWritten: b.Disks.main.OpenWritten, Filler: slow, Copying: b.watchdog.watchCopy})
 	b.must(&api.ExecRequest{Target: key("writer"), Background: true, Script: "cd /w; chmod 600 *; for f in *; do echo n 1<>$f; done; sort * | uniq -c | xargs"})
 	select {
 	case <-slow.began:
@@ -124,7 +124,7 @@ func testTheDaemonsSignalsLeaveItsCopyUpAlone(t *testing.T, y *yard) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		thread <- unix.Gettid()
-		f, err := b.rootFS().Create("/large", 0, files.User{})
+		f, err := b.Disks.rootFS().Create("/large", 0, files.User{})
 		if err == nil {
 			err = f.Close()
 		}

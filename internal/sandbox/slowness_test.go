@@ -152,16 +152,16 @@ func TestAStarvedLongJobIsChargedAndGetsATurn(t *testing.T) {
 		return b
 	}
 	long, other := spin(), spin()
-	long.SetPriority(jail.Background)
-	other.SetPriority(jail.Background)
+	long.Resources.SetPriority(jail.Background)
+	other.Resources.SetPriority(jail.Background)
 	eventually(t, "it has been charged", func() bool { return long.stalledSoFar("k").CpuUs > 1e6 })
-	other.SetPriority(jail.Normal)
+	other.Resources.SetPriority(jail.Normal)
 	eventually(t, "it has its weight back", func() bool { return !givesWay(long) })
 	stalled := long.stalledSoFar("k")
 	equal(t, stalled.Interrupted, false)
 	equal(t, stalled.QueueUs, 0)
 	state, _ := long.commands.Peek("k")
-	if lasted := time.Duration(long.now() - state.StartedNs); stalled.Total() > lasted {
+	if lasted := time.Duration(long.clock.now() - state.StartedNs); stalled.Total() > lasted {
 		t.Errorf("in %v it lost %v", lasted, stalled)
 	}
 }

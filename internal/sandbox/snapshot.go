@@ -26,7 +26,7 @@ func (s *Sandbox) Snapshot(ctx context.Context) (*Capture, error) {
 // BeginSnapshot is Snapshot, but returns while the trial may be under way. The capture can be uploaded meanwhile.
 // Nobody may rely on it before AwaitTrial has succeeded.
 func (s *Sandbox) BeginSnapshot(ctx context.Context) (*Capture, error) {
-	c, err := s.snapshotUntried(ctx)
+	c, err := s.captures.snapshotUntried(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -36,12 +36,12 @@ func (s *Sandbox) BeginSnapshot(ctx context.Context) (*Capture, error) {
 	c.release = func() { callOff(); release() }
 	c.onTrial = func() { close(admitted) }
 	c.awaitTrial = func() error { <-done; return refusal }
-	s.rt.cfg.Scratch.Hold(c.Root.Packs)
+	s.rt.cfg.Scratch.Retain(c.Root.Packs)
 	go func() {
 		defer close(done)
 		_, err := watched(ctx, s, func(ctx context.Context) (any, error) {
 			defer s.rt.cfg.Scratch.Release(c.Root.Packs)
-			return nil, s.judge(ctx, c, forSnapshot)
+			return nil, s.trials.judge(ctx, c, forSnapshot)
 		}, nil)
 		refusal = s.explain(err)
 	}()
@@ -65,26 +65,28 @@ func (c *Capture) AwaitTrial() error {
 	return c.awaitTrial()
 }
 
-func (s *Sandbox) snapshotUntried(ctx context.Context) (*Capture, error) {
+func (cs *captures) snapshotUntried(ctx context.Context) (*Capture, error) {
+	s := cs.sandbox
 	ctx, cancel := s.bind(ctx)
 	defer cancel()
-	c, err := watched(ctx, s, s.snapshot, (*Capture).Release)
+	c, err := watched(ctx, s, cs.snapshot, (*Capture).Release)
 	if errors.Is(err, budget.ErrShort) {
 		var done func()
 		if ctx, done, err = s.rt.Alone(ctx); err == nil {
 			defer done()
-			c, err = watched(ctx, s, s.snapshot, (*Capture).Release)
+			c, err = watched(ctx, s, cs.snapshot, (*Capture).Release)
 		}
 	}
 	return c, s.explain(err)
 }
 
-func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
+func (cs *captures) snapshot(ctx context.Context) (*Capture, error) {
+	s := cs.sandbox
 	if err := s.acquire(ctx, wholeGate); err != nil {
 		return nil, err
 	}
 	defer s.gate.Release(wholeGate)
-	c, err := s.captureStaying(ctx, s.CaptureBytes(), s.takeSnapshot)
+	c, err := cs.captureStaying(ctx, s.CaptureBytes(), cs.takeSnapshot)
 	if err == nil && c.untranslated != nil {
 		c.Release()
 		return nil, c.untranslated
@@ -92,26 +94,27 @@ func (s *Sandbox) snapshot(ctx context.Context) (*Capture, error) {
 	return c, err
 }
 
-func (s *Sandbox) takeSnapshot(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+func (cs *captures) takeSnapshot(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+	s := cs.sandbox
 	r := s.current()
 	if r == nil {
-		return s.captureParked(ctx, sink, false)
+		return cs.captureParked(ctx, sink, false)
 	}
 	var mustPark bool // for state that can be read only by taking it from the processes
 	again := func(passing *process.UncapturableError, waited, ran time.Duration) bool {
 		mustPark = passing.UnlessEnded && (ran > parkPatience || waited >= transientPatience) && r.jail.Network().Connections() == 0
 		return !mustPark && asked(passing, waited, ran)
 	}
-	c, err := outlast(ctx, again, func() (*Capture, error) { return s.snapshotRun(ctx, r, sink) })
+	c, err := outlast(ctx, again, func() (*Capture, error) { return cs.snapshotRun(ctx, r, sink) })
 	if !mustPark {
 		return c, err
 	}
-	defer s.wakeSoon()
-	return outlast(ctx, asked, func() (*Capture, error) { return s.stopRun(ctx, r, sink, forPark) })
+	defer s.parking.wakeSoon()
+	return outlast(ctx, asked, func() (*Capture, error) { return cs.stopRun(ctx, r, sink, forPark) })
 }
 
-func (s *Sandbox) snapshotRun(ctx context.Context, r *run, sink pack.Sink) (*Capture, error) {
-	f, err := s.freeze(ctx, r, sink, false)
+func (cs *captures) snapshotRun(ctx context.Context, r *run, sink pack.Sink) (*Capture, error) {
+	f, err := cs.freeze(ctx, r, sink, false)
 	if err != nil {
 		return nil, err
 	}

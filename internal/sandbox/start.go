@@ -89,45 +89,26 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		return nil, err
 	}
 	if opts.trial {
-		state.Commands, state.Agenda = nil, nil // they are only copied, and nobody is to be told of them
+		state.Commands, state.Agenda, state.Requests = nil, nil, nil // they are only copied, and nobody is to be told of them
 	}
-	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
-	s := &Sandbox{
-		rt: rt, id: opts.ID, spec: spec, limits: withDefaults(spec.Limits), network: spec.Network, origin: root.Packs, tree: manifest.Files,
-		waking: semaphore.NewWeighted(1), gate: semaphore.NewWeighted(wholeGate), idleSince: time.Now(), trial: opts.trial,
-		beforeRunning: opts.BeforeRunning,
-	}
-	s.offsets = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
-	s.offsets.Boottime = s.offsets.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
-	s.warnings, s.level = state.Warnings, rt.levelFor(state)
-	s.topBitInodes = state.TopBitInodes && len(state.Processes) > 0
-	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
-		s.limits.Processes = levelOneProcesses
-	}
-	s.leaveImage(state, opts.FromImage)
-	for _, blob := range manifest.Memory {
-		s.inheritedMemory += blob.DataBytes()
-	}
-	s.will = newWill(root, opts)
-	s.life, s.finish = context.WithCancelCause(context.Background())
-	s.stuck, s.getStuck = context.WithCancel(context.Background())
-	s.stalls, s.agenda = rt.stalls.NewMeter(), state.Agenda
-	s.reading = reading{at: time.Now(), status: rt.health.Status()}
+	s := rt.newSandbox(root, manifest, state, opts)
 	if !opts.Child {
 		state.Commands.ChargePause()
 		state.Commands.InterruptForWallClock(state.Agenda.GetWallDeadlines(), time.Now())
 	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
 	s.commands = s.newTable(state.Commands, opts.Child && !own)
+	s.services = rt.services.NewTable(forServices{s}, s.id, s.spec.Services, state.Requests, opts.Child)
 	if !opts.Child {
-		s.reviewDisplacement(opts.Displaced, state.Commands)
+		s.jobs.reviewDisplacement(opts.Displaced, state.Commands)
 	}
 	s.gate.TryAcquire(wholeGate)
 	defer s.gate.Release(wholeGate)
-	rt.cfg.Scratch.Hold(s.origin)
+	rt.cfg.Scratch.Retain(s.Scratch.origin)
 	if err := rt.add(s); err != nil {
-		rt.cfg.Scratch.Release(s.origin)
+		rt.cfg.Scratch.Release(s.Scratch.origin)
 		s.stalls.Close()
+		s.services.Close()
 		return nil, err
 	}
 	ctx, cancel := s.bind(ctx)
@@ -135,8 +116,8 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	// Its clocks run from here on, and its commands may have been running.
 	defer s.stalls.Begin(stall.Pause, "it is being restored")()
 	s.commands.OpenAccounts()
-	if err := s.contain(func() error { return s.boot(ctx, root, manifest, state, opts.Child) }); err != nil {
-		if s.ran {
+	if err := s.contain(func() error { return s.launcher.boot(ctx, root, manifest, state, opts.Child) }); err != nil {
+		if s.launcher.ran {
 			s.end(api.Errorf(api.SandboxLost, "it failed just after it had started: %v", err))
 			return s, nil
 		}
@@ -150,53 +131,93 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	return s, nil
 }
 
-func (s *Sandbox) boot(ctx context.Context, root snapshot.Root, manifest *snapshot.Manifest, state *State, child bool) error {
+// newSandbox makes all its parts but the commands.
+func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, state *State, opts Options) *Sandbox {
+	spec := cmp.Or(proto.CloneOf(opts.Spec), &api.Spec{})
+	s := &Sandbox{
+		rt: rt, id: opts.ID, level: rt.levelFor(state), spec: spec, limits: withDefaults(spec.Limits), warnings: state.Warnings, trial: opts.trial,
+		stalls: rt.stalls.NewMeter(), gate: semaphore.NewWeighted(wholeGate), network: spec.Network, idleSince: time.Now(),
+	}
+	s.life, s.finish = context.WithCancelCause(context.Background())
+	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
+		s.limits.Processes = levelOneProcesses
+	}
+	s.fromImage, s.leftImage = opts.FromImage, leaveImage(state, opts.FromImage)
+	for _, blob := range manifest.Memory {
+		s.inheritedMemory += blob.DataBytes()
+	}
+	s.Disks = Disks{sandbox: s, tree: manifest.Files, topBitInodes: state.TopBitInodes && len(state.Processes) > 0, will: newWill(root, opts)}
+	s.Resources = Resources{sandbox: s}
+	s.Scratch = Scratch{sandbox: s, origin: root.Packs}
+	s.launcher = launcher{sandbox: s, beforeRunning: opts.BeforeRunning}
+	s.captures = captures{sandbox: s}
+	s.parking = parking{sandbox: s, waking: semaphore.NewWeighted(1)}
+	s.trials = trials{sandbox: s}
+	s.watchdog = watchdog{sandbox: s}
+	s.watchdog.stuck, s.watchdog.getStuck = context.WithCancel(context.Background())
+	s.hints = hints{sandbox: s}
+	s.jobs = jobs{sandbox: s, agenda: state.Agenda}
+	s.clock.first = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
+	s.clock.first.Boottime = s.clock.first.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
+	s.grown = ownGrowth{host: &rt.grown}
+	s.reading = reading{sandbox: s, at: time.Now(), status: rt.health.Status()}
+	return s
+}
+
+func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snapshot.Manifest, state *State, child bool) error {
+	s := l.sandbox
 	image := &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}
 	options := process.RestoreOptions{Occasion: process.Resuming, WorkingSet: manifest.WorkingSet, CapturedAt: time.Duration(state.MonotonicNs)}
 	if child {
 		options.Occasion = process.Forking
 	}
 	if !s.trial {
-		options.Fetched, s.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+		options.Fetched, s.hints.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
 	}
 	image.Room.Own, image.Room.Inherited, image.Room.Free = state.Room.GetOwn(), state.Room.GetInherited(), state.Room.GetFree()
 	size, free := diskFor(diskBytes(s.limits), image.Room)
 	image.Room.Free = min(image.Room.Free, free) // a fork may have a smaller limit
-	d, err := s.attach(ctx, manifest.Files, size)
+	d, err := s.Disks.attach(ctx, manifest.Files, size)
 	if err != nil {
 		return err
 	}
 	if !s.trial {
 		d.Lower().Expect(manifest.Usual)
+		d.Lower().Rehearse(manifest.WorkingSet)
 	}
 	s.mu.Lock()
-	s.disk = d
+	s.Disks.main = d
 	s.mu.Unlock()
-	if s.root, err = d.Mount(); err != nil {
+	if s.Disks.root, err = d.Mount(); err != nil {
 		return err
 	}
-	s.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
+	s.Disks.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
 	workdir := files.Absolute(s.spec.Workdir, "")
 	if len(manifest.State) > 0 {
 		if len(state.Processes) == 0 { // only its files were saved
 			image = nil
 		}
 		if s.fromImage {
-			_ = s.rootFS().MakeWorkdir(workdir) // or else its commands say what is wrong
+			_ = s.Disks.rootFS().MakeWorkdir(workdir) // or else its commands say what is wrong
 		}
-		if err := s.launch(ctx, image, options); err != nil {
+		if child { // a resume has the names already
+			if err := (forServices{s}).name(); err != nil {
+				return err
+			}
+		}
+		if err := l.launch(ctx, image, options); err != nil {
 			return err
 		}
 		// Only now, so that a restore never lacks room for the files that it must copy.
-		if room := min(s.growth.room(), free); room < size {
+		if room := min(s.Disks.growth.room(), free); room < size {
 			return d.Shrink(room)
 		}
 		return nil
 	}
-	if err := s.rootFS().Furnish(workdir); err != nil {
+	if err := cmp.Or(s.Disks.rootFS().Furnish(workdir), forServices{s}.name()); err != nil {
 		return err
 	}
-	return s.launch(ctx, nil, options)
+	return l.launch(ctx, nil, options)
 }
 
 func decodeState(data []byte) (*State, error) {
@@ -237,19 +258,16 @@ func withDefaults(l *api.Limits) *api.Limits {
 func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSize) }
 
 // leaveImage comes before anything is made of state. Whoever may start an image need not be one who may know how it
-// was made, so its log stays behind.
-func (s *Sandbox) leaveImage(state *State, fromImage bool) {
-	s.fromImage, s.leftImage = fromImage, time.Now()
-	if !fromImage {
-		if state.LeftImageUnixNs != 0 {
-			s.leftImage = time.Unix(0, state.LeftImageUnixNs)
-		}
-		return
+// was made, so its log stays behind. It returns Sandbox.leftImage.
+func leaveImage(state *State, fromImage bool) time.Time {
+	if !fromImage && state.LeftImageUnixNs != 0 {
+		return time.Unix(0, state.LeftImageUnixNs)
 	}
-	if table := state.Commands; table != nil {
+	if table := state.Commands; fromImage && table != nil {
 		table.Log, table.LogDropped = nil, 0
 		for _, c := range table.Commands {
 			c.Entry = nil
 		}
 	}
+	return time.Now()
 }

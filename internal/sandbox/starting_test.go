@@ -58,10 +58,22 @@ func TestStubsAtAStart(t *testing.T) {
 		}
 	})
 
+	t.Run("ProgramsThatStartAmidForksAllGetThem", func(t *testing.T) {
+		b := top.create(t, nil)
+		check(t, b.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/debug.c", Data: []byte(tracedThroughout)}))
+		b.sh(`gcc -w -o /debug /debug.c
+			for how in env env /debug; do (until [[ -e /end ]]; do $how stat -c %d /debug; done; echo ended) >>/seen 2>&1 & done`)
+		for range 8 {
+			b.sh("for i in {1..5}; do stat -c %d /debug >>/seen; done")
+			b = b.replaceByChild(top)
+		}
+		equal(t, b.sh("touch /end; until (($(grep -c ended /seen) == 3)); do sleep 0.01; done; sort -u /seen"), constant+"\nended\n")
+	})
+
 	t.Run("ANewFileWithATakenNumberIsNoLinkOfTheOldOne", func(t *testing.T) {
 		b := top.create(t, nil)
 		b.sh("echo >/first")
-		file, err := b.disk.OpenWritten("/first")
+		file, err := b.Disks.main.OpenWritten("/first")
 		check(t, err)
 		defer file.Close()
 		var st unix.Stat_t
@@ -91,4 +103,13 @@ int main(int argc, char **argv) {
 	kill(child, 19);
 	ptrace(PTRACE_DETACH, child, 0, 0);
 	fprintf(fopen("/pid", "w"), "%d", child);
+}`
+
+// tracedThroughout runs a program under ptrace. It then rests, as a capture has to wait for that.
+const tracedThroughout = `#include <sys/ptrace.h>
+int main(int argc, char **argv) {
+	int child = fork();
+	if (!child) { ptrace(PTRACE_TRACEME, 0, 0, 0); execvp(argv[1], argv + 1); }
+	while (wait(0) > 0) ptrace(PTRACE_CONT, child, 0, 0);
+	usleep(100000);
 }`

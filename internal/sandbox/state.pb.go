@@ -10,6 +10,7 @@ package sandbox
 
 import (
 	command "github.com/forkyard/forkyard/internal/sandbox/command"
+	service "github.com/forkyard/forkyard/internal/sandbox/service"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -42,7 +43,8 @@ type State struct {
 	// Its processes descend from a save of 20b9ba7, and know inherited files by numbers with the top bit set.
 	TopBitInodes bool `protobuf:"varint,40,opt,name=top_bit_inodes,json=topBitInodes,proto3" json:"top_bit_inodes,omitempty"`
 	// When it or an ancestor was started from an image. What has changed since is not the image's own. A build may drop this.
-	LeftImageUnixNs int64 `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
+	LeftImageUnixNs int64                  `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
+	Requests        []*service.OpenRequest `protobuf:"bytes,140,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *State) GetLeftImageUnixNs() int64 {
 		return x.LeftImageUnixNs
 	}
 	return 0
+}
+
+func (x *State) GetRequests() []*service.OpenRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
 }
 
 // Agenda is what the captured processes were about to do.
@@ -361,7 +370,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\"\xd8\x03\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\x94\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -375,7 +384,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12.\n" +
 	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12$\n" +
 	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\x12+\n" +
-	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\"\xf6\x01\n" +
+	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\x12:\n" +
+	"\brequests\x18\x8c\x01 \x03(\v2\x1d.forkyard.sandbox.OpenRequestR\brequests\"\xf6\x01\n" +
 	"\x06Agenda\x12\x15\n" +
 	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +
@@ -415,18 +425,20 @@ var file_internal_sandbox_state_proto_goTypes = []any{
 	(*DiskGrowth)(nil),           // 3: forkyard.sandbox.DiskGrowth
 	nil,                          // 4: forkyard.sandbox.Agenda.WallDeadlinesEntry
 	(*command.CommandTable)(nil), // 5: forkyard.sandbox.CommandTable
+	(*service.OpenRequest)(nil),  // 6: forkyard.sandbox.OpenRequest
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
 	5, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
 	3, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
 	1, // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
 	2, // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
-	4, // 4: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 4: forkyard.sandbox.State.requests:type_name -> forkyard.sandbox.OpenRequest
+	4, // 5: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }

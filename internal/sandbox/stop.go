@@ -12,16 +12,19 @@ import (
 // Stop captures the sandbox and leaves it parked, so that its memory is free
 // while the capture is saved. Calls wait until Continue or Destroy. If Stop
 // fails, the sandbox runs on. If it is refused, it may succeed under Runtime.Alone.
-func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) { return s.stopWith(ctx, s.capturePause) }
+func (s *Sandbox) Stop(ctx context.Context) (*Capture, error) {
+	return s.captures.stopWith(ctx, s.captures.capturePause)
+}
 
 // stopWith keeps the whole gate, if capture succeeds under it.
-func (s *Sandbox) stopWith(ctx context.Context, capture func(context.Context) (*Capture, error)) (*Capture, error) {
+func (cs *captures) stopWith(ctx context.Context, capture func(context.Context) (*Capture, error)) (*Capture, error) {
+	s := cs.sandbox
 	stop := func(ctx context.Context) (*Capture, error) {
 		if err := s.acquire(ctx, wholeGate); err != nil {
 			return nil, s.explain(err)
 		}
 		c, err := capture(ctx)
-		if err == nil && !s.holdForSave() {
+		if err == nil && !cs.holdForSave() {
 			c.Release()
 			err = s.Err()
 		}
@@ -39,15 +42,16 @@ func (s *Sandbox) stopWith(ctx context.Context, capture func(context.Context) (*
 }
 
 // holdForSave reports false if the sandbox has ended.
-func (s *Sandbox) holdForSave() bool {
+func (cs *captures) holdForSave() bool {
+	s := cs.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.moveLocked(stopped) {
 		return false
 	}
 	// If the save succeeds nobody sees this, as clocks carry on from the capture. If it fails, they have run meanwhile.
-	s.endStop = s.stalls.Begin(stall.Store, "its sandbox was waiting for storage to acknowledge a pause")
-	s.setAlarmLocked(process.Never)
+	cs.endStop = s.stalls.Begin(stall.Store, "its sandbox was waiting for storage to acknowledge a pause")
+	s.parking.setAlarmLocked(process.Never)
 	return true
 }
 
@@ -56,34 +60,34 @@ func (s *Sandbox) Continue() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.moveLocked(continued) {
-		s.endStop()
+		s.captures.endStop()
 		s.gate.Release(wholeGate)
-		s.setAlarmLocked(0)
+		s.parking.setAlarmLocked(0)
 	}
 }
 
-func (s *Sandbox) capturePause(ctx context.Context) (*Capture, error) {
-	c, err := s.captureProcesses(ctx, s.takePause)
+func (cs *captures) capturePause(ctx context.Context) (*Capture, error) {
+	c, err := cs.captureProcesses(ctx, cs.takePause)
 	if err != nil {
 		return nil, err
 	}
-	return c, s.try(ctx, c, forPause)
+	return c, cs.sandbox.trials.try(ctx, c, forPause)
 }
 
-func (s *Sandbox) takePause(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+func (cs *captures) takePause(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
 	if budget.IsAlone(ctx) {
 		sink.UseReserve()
 	}
-	r := s.current()
+	r := cs.sandbox.current()
 	if r == nil {
-		return s.captureParked(ctx, sink, true)
+		return cs.captureParked(ctx, sink, true)
 	}
-	return outlast(ctx, asked, func() (*Capture, error) { return s.stopRun(ctx, r, sink, forPause) })
+	return outlast(ctx, asked, func() (*Capture, error) { return cs.stopRun(ctx, r, sink, forPause) })
 }
 
 // stopRun captures all of the sandbox, and parks it.
-func (s *Sandbox) stopRun(ctx context.Context, r *run, sink pack.Sink, kind trialKind) (*Capture, error) {
-	f, err := s.freeze(ctx, r, sink, false)
+func (cs *captures) stopRun(ctx context.Context, r *run, sink pack.Sink, kind trialKind) (*Capture, error) {
+	f, err := cs.freeze(ctx, r, sink, false)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +103,7 @@ func (s *Sandbox) stopRun(ctx context.Context, r *run, sink pack.Sink, kind tria
 	if err != nil {
 		return nil, err
 	}
-	if err := s.try(ctx, c, kind); err != nil {
+	if err := cs.sandbox.trials.try(ctx, c, kind); err != nil {
 		return nil, err
 	}
 	return f.kill(ctx, c)

@@ -53,11 +53,11 @@ sys.stdin.read()`}})
 func TestACallDoesNotWaitForEverForASandboxThatIsHeld(t *testing.T) {
 	b := newYard(t).create(t, nil)
 	b.must(&api.ExecRequest{Target: key("k"), Script: "read; exit 3", KeepStdin: true, Background: true})
-	b.Hold(true)
+	b.Resources.Hold(true)
 	undo := b.commands.FailWaitsAfter(0, api.Errorf(api.Interrupted, "storage is short"))
 	wantKind(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k"}, (&result{}).take), api.Interrupted)
 	undo()
-	b.Hold(false)
+	b.Resources.Hold(false)
 	check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
 	equal(t, b.attach("k").exit.Code, 3)
 }

@@ -38,18 +38,25 @@ func (t Trial) Untried() string {
 	return map[Trial]string{NoRoom: "its host had no room for that", HostFault: "a fault of its host spoilt the trial"}[t]
 }
 
-// A trialKind says what will become of the capture: children, a wake, or a resume.
+// A trialKind says what will become of the capture: children, a wake, a resume, or a rollback.
 type trialKind int
 
 const (
 	forSnapshot trialKind = iota
 	forPark
 	forPause
+	forRollback
 )
+
+// trials tries one sandbox's captures.
+type trials struct {
+	sandbox  *Sandbox
+	lastPark atomic.Value // for ParkTrial
+}
 
 // ParkTrial is how the trial of its last park has ended.
 func (s *Sandbox) ParkTrial() Trial {
-	trial, _ := s.parkTrial.Load().(Trial)
+	trial, _ := s.trials.lastPark.Load().(Trial)
 	return trial
 }
 
@@ -62,14 +69,14 @@ const (
 var (
 	errRebuilt = api.Errorf(api.Unavailable, "it was restored only on trial")
 
-	trials = promauto.NewCounterVec(prometheus.CounterOpts{
+	trialCounts = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "forkyard_trial_restores_total", Help: "Captures that were restored on trial, were refused for failing that, or went untried, and why.",
 	}, []string{"outcome"})
 )
 
 // try restores c on trial, unless that has been done. After an error c has been released.
-func (s *Sandbox) try(ctx context.Context, c *Capture, kind trialKind) error {
-	err := s.judge(ctx, c, kind)
+func (t *trials) try(ctx context.Context, c *Capture, kind trialKind) error {
+	err := t.judge(ctx, c, kind)
 	if err != nil {
 		c.Release()
 	}
@@ -77,36 +84,37 @@ func (s *Sandbox) try(ctx context.Context, c *Capture, kind trialKind) error {
 }
 
 // judge is try, but leaves c to the caller.
-func (s *Sandbox) judge(ctx context.Context, c *Capture, kind trialKind) (err error) {
+func (t *trials) judge(ctx context.Context, c *Capture, kind trialKind) (err error) {
 	if c.Trial != "" {
 		return nil
 	}
-	if err = s.restoreOnTrial(ctx, c, kind); errors.Is(err, errNoRoom) {
-		if later := s.deferForRoom(ctx, c.trialRoom, kind, err); later != nil {
+	if err = t.restore(ctx, c, kind); errors.Is(err, errNoRoom) {
+		if later := t.deferForRoom(ctx, c.trialRoom, kind, err); later != nil {
 			return later
 		}
 	}
-	c.Trial, err = s.verdict(ctx, err)
+	c.Trial, err = t.verdict(ctx, err)
 	// What is known not to wake must not replace a save that may be good.
-	if denied := s.commands.WhyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
+	if denied := t.sandbox.commands.WhyDenied(); err == nil && c.Trial != Restored && api.KindOf(denied) == api.Incompatible {
 		err = api.Errorf(api.Uncapturable, "it does not wake: %s", api.FailureOf(denied).Message)
 	}
 	return err
 }
 
 // tryPark is try for a frozen sandbox whose files have not been captured. An outline of them stands in.
-func (s *Sandbox) tryPark(ctx context.Context, at *instant) error {
-	c, err := s.outline(ctx, instant{clocks: at.clocks, image: at.image, outline: true})
+func (t *trials) tryPark(ctx context.Context, at *instant) error {
+	c, err := t.outline(ctx, instant{clocks: at.clocks, image: at.image, outline: true})
 	if err == nil {
 		defer c.Release()
-		err = s.restoreOnTrial(ctx, c, forPark)
+		err = t.restore(ctx, c, forPark)
 	}
-	trial, err := s.verdict(ctx, err)
-	s.parkTrial.Store(trial)
+	trial, err := t.verdict(ctx, err)
+	t.lastPark.Store(trial)
 	return err
 }
 
-func (s *Sandbox) outline(ctx context.Context, at instant) (_ *Capture, err error) {
+func (t *trials) outline(ctx context.Context, at instant) (_ *Capture, err error) {
+	s := t.sandbox
 	// Parks relieve a host that is short of memory, so they are never put off for room, and must not wait for its store.
 	done, _, err := s.rt.admitTrial(ctx, trialRoomFor(at.image), forPark)
 	if err != nil {
@@ -121,14 +129,15 @@ func (s *Sandbox) outline(ctx context.Context, at instant) (_ *Capture, err erro
 	defer func() { _ = account.Close() }() // its failure is also that of the spender
 	sink := s.rt.cfg.Scratch.NewWriter()
 	defer sink.Close()
-	if at.tree, err = s.disk.Outline(ctx, sink); err != nil {
+	if at.tree, err = s.Disks.main.Outline(ctx, sink); err != nil {
 		return nil, err
 	}
-	return s.write(ctx, sink, &at)
+	return s.captures.write(ctx, sink, &at)
 }
 
 // verdict counts a trial that has ended with err, and returns an error if its capture must fail.
-func (s *Sandbox) verdict(ctx context.Context, err error) (outcome Trial, refusal error) {
+func (t *trials) verdict(ctx context.Context, err error) (outcome Trial, refusal error) {
+	s := t.sandbox
 	switch kind := api.KindOf(err); {
 	case errors.Is(err, errRebuilt):
 		outcome = Restored
@@ -143,13 +152,14 @@ func (s *Sandbox) verdict(ctx context.Context, err error) (outcome Trial, refusa
 		outcome = HostFault
 		slog.Warn("a capture goes untried", "sandbox", s.id, "error", err)
 	}
-	trials.WithLabelValues(string(outcome)).Inc()
+	trialCounts.WithLabelValues(string(outcome)).Inc()
 	return outcome, refusal
 }
 
-// restoreOnTrial returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
+// restore returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
 // waits for the store outlives its killing.
-func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, kind trialKind) error {
+func (t *trials) restore(outer context.Context, c *Capture, kind trialKind) error {
+	s := t.sandbox
 	rt := s.rt
 	done, reserved, err := rt.admitTrial(outer, c.trialRoom, kind)
 	if err != nil {
@@ -164,12 +174,12 @@ func (s *Sandbox) restoreOnTrial(outer context.Context, c *Capture, kind trialKi
 		snapshot.NoteProgress(outer)
 	}))
 	defer callOff()
-	s.noteProgress()
-	defer s.noteProgress()
+	s.watchdog.noteProgress()
+	defer s.watchdog.noteProgress()
 	ended := make(chan error, 1)
-	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot, trial: true}
+	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot || kind == forRollback, trial: true}
 	opts.BeforeRunning = func() error { return errRebuilt }
-	rt.cfg.Scratch.Hold(root.Packs)
+	rt.cfg.Scratch.Retain(root.Packs)
 	go func() {
 		err := panics.Catch(func() error {
 			_, err := rt.Start(ctx, root, opts)

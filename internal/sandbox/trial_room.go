@@ -74,14 +74,15 @@ func (rt *Runtime) admitTrial(ctx context.Context, need trialRoom, kind trialKin
 
 // deferForRoom is for a save whose trial has found no room. It refuses the save if a later try may find some: the sandbox runs on, and
 // nothing is lost. It returns nil for a pause that is alone, and where not even the neighbours' leaving would make room.
-func (s *Sandbox) deferForRoom(ctx context.Context, need trialRoom, kind trialKind, lack error) error {
+func (t *trials) deferForRoom(ctx context.Context, need trialRoom, kind trialKind, lack error) error {
+	s := t.sandbox
 	if kind == forPause && budget.IsAlone(ctx) {
 		return nil
 	}
 	var theirs trialRoom
 	for _, other := range s.rt.list() {
 		if other != s {
-			theirs.memory += int64(other.PrivateBytes())
+			theirs.memory += int64(other.Resources.PrivateBytes())
 			theirs.disk += int64(other.DiskBytes())
 		}
 	}

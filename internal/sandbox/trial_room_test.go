@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -49,6 +50,18 @@ func TestRoomForTrials(t *testing.T) {
 			})
 		}
 		all.Wait()
+	})
+	// Meanwhile a rollback holds one of the slots that starts need.
+	t.Run("IsNotQueuedForByARollback", func(t *testing.T) {
+		y := y.another(t, 1<<30, Config{})
+		b := y.create(t, nil)
+		c, err := b.Snapshot(t.Context())
+		check(t, err)
+		defer c.Release()
+		y.trialBytes.Add(1 << 30)
+		ctx, cancel := context.WithTimeout(t.Context(), snapshotQueue/2)
+		defer cancel()
+		check(t, b.TryRollback(ctx, c.Root))
 	})
 	t.Run("ThatNeighboursHaveIsWaitedFor", func(t *testing.T) {
 		y := y.another(t, 1<<30, Config{})

@@ -40,7 +40,7 @@ func (b box) ask(question string) string {
 // moveProc makes a state that a capture accepts and no restore can rebuild, if a file of /proc is open: that is now
 // called /moved. Only the host can do this. It returns what undoes it.
 func (b box) moveProc() (undo func()) {
-	root := int(b.root.Fd())
+	root := int(b.Disks.root.Fd())
 	check(b.t, unix.Renameat(root, "proc", root, "moved"))
 	check(b.t, unix.Mkdirat(root, "proc", 0o555))
 	return func() {
@@ -112,7 +112,7 @@ var trialTests = map[string]func(*testing.T, *yard){
 		b := y.create(t, nil)
 		b.serve(`held = open("/etc/passwd")`)
 		b.parkWhenIdle()
-		root := int(b.root.Fd())
+		root := int(b.Disks.root.Fd())
 		check(t, unix.Renameat(root, "etc/passwd", root, "etc/away"))
 		_, err := b.Stop(t.Context())
 		wantKind(t, err, api.Uncapturable)
@@ -183,7 +183,7 @@ deleted.write(b"x" * (30 << 20))
 os.unlink("/deleted")`)
 		b.parkWhenIdle()
 		// From outside, since no program is known that can.
-		ballast, err := b.rootFS().Create("/ballast", 0, files.User{})
+		ballast, err := b.Disks.rootFS().Create("/ballast", 0, files.User{})
 		check(t, err)
 		check(t, unix.Fallocate(int(ballast.Fd()), 0, 0, 45<<20))
 		wantKind(t, b.Wake(t.Context()), api.Incompatible)

@@ -54,7 +54,8 @@ var gauges sync.Map
 func newGauge(total uint64) *gauge { return &gauge{id: cmp.Or(rand.Uint64(), 1), total: total} }
 
 // liveFiles returns what a jail is to mount from the file system of package procstat.
-func (s *Sandbox) liveFiles(g *gauge) map[string]string {
+func (l *launcher) liveFiles(g *gauge) map[string]string {
+	s := l.sandbox
 	dir := s.rt.cfg.Files.StatDir()
 	files := map[string]string{"proc/stat": filepath.Join(dir, procstat.MachineName(int(s.limits.Cpus)))}
 	for kind, file := range usageFiles {

@@ -28,7 +28,7 @@ open("last", "w"); print(b"last" in os.read(events, 100))'`
 	want := task.sh("until [ -e /ready ]; do sleep 0.02; done; " + describe)
 
 	branch := y.start(t, task.snapshot(), Options{Child: true}).move(y)
-	equal(t, slices.Contains(branch.disk.Lower().Below, task.disk.Lower().Path), true)
+	equal(t, slices.Contains(branch.Disks.main.Lower().Below, task.Disks.main.Lower().Path), true)
 	equal(t, branch.sh(describe), want)
 	check(t, branch.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 	equal(t, branch.attach("k").out(), "True\nTrue\n")

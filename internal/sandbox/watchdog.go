@@ -9,6 +9,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -29,11 +30,23 @@ const (
 
 var errSilent = errors.New("no progress")
 
+// A watchdog knows whether the work on one sandbox gets anywhere.
+type watchdog struct {
+	sandbox *Sandbox
+	// progress is when a capture last made any, counted from Runtime.began.
+	progress atomic.Int64
+	// sink is that of the capture under way, or nil.
+	sink atomic.Pointer[pack.ScratchWriter]
+	// stuck is ended by getStuck, and then replaced when the work that was left behind ends. Sandbox.mu guards both.
+	stuck    context.Context
+	getStuck context.CancelFunc
+}
+
 // watched runs work, which takes the whole gate. If that succeeds after it has been left behind, undo gets its result.
 func watched[T any](ctx context.Context, s *Sandbox, work func(context.Context) (T, error), undo func(T)) (T, error) {
 	ctx, unbind := s.bind(ctx)
 	defer unbind()
-	ctx, callOff := context.WithCancelCause(snapshot.WithProgress(ctx, s.noteProgress))
+	ctx, callOff := context.WithCancelCause(snapshot.WithProgress(ctx, s.watchdog.noteProgress))
 	defer callOff(nil)
 	var result T
 	var err error
@@ -45,8 +58,8 @@ func watched[T any](ctx context.Context, s *Sandbox, work func(context.Context) 
 			return err
 		})
 	}()
-	if !s.awaitWork(done, callOff) {
-		unstuck := s.leaveBehind()
+	if !s.watchdog.awaitWork(done, callOff) {
+		unstuck := s.watchdog.leaveBehind()
 		go func() {
 			<-done
 			if unstuck(); err == nil && undo != nil {
@@ -54,7 +67,7 @@ func watched[T any](ctx context.Context, s *Sandbox, work func(context.Context) 
 			}
 		}()
 		var none T
-		return none, s.whyStuck()
+		return none, s.watchdog.whyStuck()
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		err = api.Errorf(api.Unavailable, "its capture made no progress for %v: %v", s.rt.silence, err)
@@ -62,10 +75,11 @@ func watched[T any](ctx context.Context, s *Sandbox, work func(context.Context) 
 	return result, err
 }
 
-func (s *Sandbox) noteProgress() { s.progress.Store(int64(time.Since(s.rt.began))) }
+func (w *watchdog) noteProgress() { w.progress.Store(int64(time.Since(w.sandbox.rt.began))) }
 
 // awaitWork reports whether done has been closed. Waiting for the gate is not silence while its holder makes progress.
-func (s *Sandbox) awaitWork(done <-chan struct{}, callOff func(error)) bool {
+func (w *watchdog) awaitWork(done <-chan struct{}, callOff func(error)) bool {
+	s := w.sandbox
 	limit := s.rt.silence
 	for silent := time.Duration(0); silent < limit && s.life.Err() == nil; {
 		select {
@@ -73,7 +87,7 @@ func (s *Sandbox) awaitWork(done <-chan struct{}, callOff func(error)) bool {
 			return true
 		case <-s.life.Done():
 		case <-time.After(limit - silent):
-			silent = time.Since(s.rt.began) - time.Duration(s.progress.Load())
+			silent = time.Since(s.rt.began) - time.Duration(w.progress.Load())
 		}
 	}
 	callOff(errSilent)
@@ -87,11 +101,12 @@ func (s *Sandbox) awaitWork(done <-chan struct{}, callOff func(error)) bool {
 
 // watchRestore returns a context that ends with errSilent if the restore that runs under it gets nowhere, and no outage
 // explains that. Its progress is also that of whoever waits for it.
-func (s *Sandbox) watchRestore(outer context.Context) (_ context.Context, stop func()) {
+func (w *watchdog) watchRestore(outer context.Context) (_ context.Context, stop func()) {
+	s := w.sandbox
 	var moved atomic.Bool
 	note := func() {
 		moved.Store(true)
-		s.noteProgress()
+		w.noteProgress()
 		snapshot.NoteProgress(outer)
 	}
 	ctx, callOff := context.WithCancelCause(snapshot.WithProgress(outer, note))
@@ -122,7 +137,8 @@ func (s *Sandbox) watchRestore(outer context.Context) (_ context.Context, stop f
 }
 
 // watchCopy is for the copy-up of an inherited file, which captures wait for. Until done, a disk that fills is progress.
-func (s *Sandbox) watchCopy() (done func()) {
+func (w *watchdog) watchCopy() (done func()) {
+	s := w.sandbox
 	ctx, done := context.WithCancel(context.Background())
 	interval := s.rt.silence / lookShare
 	first := time.AfterFunc(interval, func() {
@@ -134,7 +150,7 @@ func (s *Sandbox) watchCopy() (done func()) {
 			}
 			if used := s.DiskBytes(); used > most {
 				most = used
-				s.noteProgress()
+				w.noteProgress()
 			}
 		}
 	})
@@ -146,44 +162,47 @@ func (s *Sandbox) watchCopy() (done func()) {
 func (rt *Runtime) outageSince(then time.Time) bool { return rt.health.OutageSince(then) }
 
 // leaveBehind makes the sandbox stuck: whatever needs its gate or waits for its programs fails, and its commands' deadlines run on.
-func (s *Sandbox) leaveBehind() (unstuck func()) {
+func (w *watchdog) leaveBehind() (unstuck func()) {
+	s := w.sandbox
 	slog.Warn("a capture does not end, and is left behind", "sandbox", s.id)
 	cause, reason := stall.Own, "its processes keep a capture from ending"
 	if s.AwaitsDisk() {
 		cause, reason = stall.Host, "a capture waits for its host's disk"
 	}
 	endStall := s.stalls.Begin(cause, reason)
-	if why := s.whyStuck(); api.KindOf(why) == api.Uncapturable {
+	if why := w.whyStuck(); api.KindOf(why) == api.Uncapturable {
 		s.commands.SetDenied(why)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.getStuck()
+	w.getStuck()
 	return func() {
 		endStall()
 		s.commands.SetDenied(nil)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.stuck.Err() != nil {
-			s.stuck, s.getStuck = context.WithCancel(context.Background())
+		if w.stuck.Err() != nil {
+			w.stuck, w.getStuck = context.WithCancel(context.Background())
 		}
 	}
 }
 
 // whenStuck returns a context that has ended if the sandbox is stuck, or else will when it is.
-func (s *Sandbox) whenStuck() context.Context {
+func (w *watchdog) whenStuck() context.Context {
+	s := w.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.stuck
+	return w.stuck
 }
 
 // AwaitsDisk reports whether a capture is reading its files or writing scratch. If that is stuck, the host is to blame (rule 13).
 func (s *Sandbox) AwaitsDisk() bool {
-	d, sink := s.currentDisk(), s.sink.Load()
+	d, sink := s.Disks.current(), s.watchdog.sink.Load()
 	return d != nil && d.Capturing() || sink != nil && sink.Writing()
 }
 
-func (s *Sandbox) whyStuck() error {
+func (w *watchdog) whyStuck() error {
+	s := w.sandbox
 	if s.AwaitsDisk() {
 		return api.Errorf(api.Unavailable, "a capture of the sandbox waits for its host's disk")
 	}
@@ -194,17 +213,18 @@ func (s *Sandbox) whyStuck() error {
 }
 
 // awaitGate waits for that much of the gate, unless the sandbox is stuck.
-func (s *Sandbox) awaitGate(ctx context.Context, weight int64) error {
+func (w *watchdog) awaitGate(ctx context.Context, weight int64) error {
+	s := w.sandbox
 	if ctx.Err() == nil && s.gate.TryAcquire(weight) {
 		return nil
 	}
-	stuck := s.whenStuck()
+	stuck := w.whenStuck()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(stuck, cancel)()
 	err := s.gate.Acquire(ctx, weight)
 	if err != nil && stuck.Err() != nil {
-		return s.whyStuck()
+		return w.whyStuck()
 	}
 	return err
 }

@@ -70,7 +70,7 @@ func TestCapturesEnd(t *testing.T) {
 		b := shared.create(t, nil)
 		b.must(&api.ExecRequest{Background: true, KeepStdin: true, Script: `python3 -c 'import os; heap = os.urandom(16 << 20); open("/ready", "w"); input()'`})
 		b.sh("until [ -e /ready ]; do sleep 0.02; done")
-		if check(t, b.OffloadNow(t.Context())); b.progress.Load() == 0 {
+		if check(t, b.OffloadNow(t.Context())); b.watchdog.progress.Load() == 0 {
 			t.Error("it has not")
 		}
 	})
@@ -81,7 +81,7 @@ func TestCapturesEnd(t *testing.T) {
 		b.sh("echo kept >/file; " + leasedInterpreter)
 		_, err := b.Stop(t.Context())
 		_, refusal := b.exec(&api.ExecRequest{Script: "true"})
-		if err == nil || refusal == nil || b.whenStuck().Err() == nil {
+		if err == nil || refusal == nil || b.watchdog.whenStuck().Err() == nil {
 			t.Fatalf("the capture gave %v, and a call %v", err, refusal)
 		}
 		if !y.outageSince(time.Time{}) { // an overloaded machine may rightly have one
@@ -113,7 +113,7 @@ func TestCapturesEnd(t *testing.T) {
 				check(t, unix.Kill(pid, unix.SIGKILL))
 			}
 		}
-		eventually(t, "it is free", func() bool { return b.whenStuck().Err() == nil })
+		eventually(t, "it is free", func() bool { return b.watchdog.whenStuck().Err() == nil })
 		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").exit.Code, 0)
 		equal(t, b.attach("doomed").exit.Code, command.KilledCode)
@@ -125,7 +125,7 @@ func TestCapturesEnd(t *testing.T) {
 		disk := make(chan struct{})
 		defer close(disk)
 		_, err := watched(t.Context(), b.Sandbox, func(ctx context.Context) (*Capture, error) {
-			return b.Sandbox.snapshot(snapshot.WithProgress(ctx, func() { <-disk }))
+			return b.captures.snapshot(snapshot.WithProgress(ctx, func() { <-disk }))
 		}, (*Capture).Release)
 		wantKind(t, err, api.Unavailable)
 		equal(t, b.Usage().Held, "a capture waits for its host's disk")
@@ -138,7 +138,7 @@ func TestCapturesEnd(t *testing.T) {
 		began := time.Now()
 		c, err := watched(t.Context(), b.Sandbox, func(ctx context.Context) (*Capture, error) {
 			steps := make(chan struct{}, 1)
-			return b.Sandbox.snapshot(snapshot.WithProgress(ctx, func() {
+			return b.captures.snapshot(snapshot.WithProgress(ctx, func() {
 				steps <- struct{}{}
 				defer func() { <-steps }()
 				if snapshot.NoteProgress(ctx); time.Since(began) < y.silence*5/4 {

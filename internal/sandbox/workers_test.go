@@ -17,10 +17,12 @@ import (
 // forkReaders has Python fork 8 workers, each of which hashes heap whenever askReaders runs.
 const (
 	forkReaders  = `import itertools; want, (go, tell), (hear, say) = hashlib.sha1(heap).digest(), os.pipe(), os.pipe(); ` + startReaders
-	startReaders = `workers = [os.fork() or [os.read(go, 1) and os.write(say, b"%d" % (hashlib.sha1(heap).digest() == want)) and time.sleep(0.5) ` +
-		`for _ in itertools.count()] for _ in range(8)]`
-	askReaders  = `os.write(tell, bytes(8)); assert all(os.read(hear, 1) == b"1" for _ in workers)`
-	countLiving = `ps -C python3 -o stat= | grep -vc Z`
+	startReaders = `workers = [os.fork() or ` + reader + ` for _ in range(8)]`
+	// These are grandchildren, so that the pager does not know them for workers.
+	startOrphans = `workers = [os.waitpid(os.fork() or os.fork() and os._exit(0) or ` + reader + `, 0) for _ in range(8)]`
+	reader       = `[os.read(go, 1) and os.write(say, b"%d" % (hashlib.sha1(heap).digest() == want)) and time.sleep(0.5) for _ in itertools.count()]`
+	askReaders   = `os.write(tell, bytes(8)); assert all(os.read(hear, 1) == b"1" for _ in workers)`
+	countLiving  = `ps -C python3 -o stat= | grep -vc Z`
 )
 
 func (b box) have(python string) {
@@ -54,7 +56,7 @@ func (y *yard) startLateReaders(t *testing.T, cfg Config) box {
 	b.have("heap = os.urandom(64 << 20)")
 	b.have(strings.TrimSuffix(forkReaders, "; "+startReaders))
 	b.offloadWhenIdle()
-	b.have(startReaders)
+	b.have(startOrphans)
 	return b
 }
 
@@ -93,8 +95,8 @@ func testAKillDuringACaptureIsALoss(t *testing.T, y *yard) {
 	ctx, cancel := b.bind(context.Background())
 	defer cancel()
 	check(t, b.acquire(ctx, wholeGate))
-	c, _ := b.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
-		f, err := b.freeze(ctx, b.current(), sink, false)
+	c, _ := b.captures.capture(ctx, func(ctx context.Context, sink *pack.ScratchWriter) (*Capture, error) {
+		f, err := b.captures.freeze(ctx, b.current(), sink, false)
 		check(t, err)
 		defer f.thaw()
 		check(t, f.readAll(ctx, false, process.CaptureOptions{RunsOn: true}))
@@ -145,7 +147,7 @@ func testASandboxAtItsLimitIsSaved(t *testing.T, y *yard) {
 	// The limiter may count it at any time from now on.
 	count := func() {
 		t.Helper()
-		_, _, err := b.current().limiter.Count(b.memoryLimit().Bytes())
+		_, _, err := b.current().limiter.Count(b.Resources.memoryLimit().Bytes())
 		check(t, err)
 		equal(t, b.current().limiter.OwnKills(), 0)
 	}

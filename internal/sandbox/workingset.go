@@ -55,20 +55,28 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	if under, way := rt.fetching.LoadOrStore(key, fetched); way {
 		return under.(*fetch)
 	}
-	rt.cfg.Files.Prefetch(m.Files, slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" }))
+	rt.fetches.Add(1)
+	ofFiles := slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" })
+	rt.cfg.Files.Prefetch(m.Files, ofFiles)
 	go func() {
+		defer rt.fetches.Add(-1)
 		release := sync.OnceFunc(func() { close(fetched.done) })
-		defer release()
 		defer time.AfterFunc(hintTimeout, release).Stop()
-		defer rt.fetching.Delete(key)
 		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 		defer cancel()
 		guesses, err := process.Prefetch(ctx, rt.cfg.Chunks, image, occasion, m.WorkingSet)
 		if err != nil {
 			slog.Debug("cannot prefetch a working set", "err", err)
-			return
+		} else {
+			fetched.guesses.Store(&guesses)
 		}
-		fetched.guesses.Store(&guesses)
+		rt.fetching.Delete(key)
+		release()
+		// A host with nothing else to fetch spends a few megabytes on what the first call is less likely to want.
+		if err == nil && occasion == process.Resuming && rt.fetches.Load() == 1 {
+			rt.cfg.Files.PrefetchSiblings(m.Files, ofFiles)
+			_ = snapshot.Prefetch(ctx, rt.cfg.Chunks, m, process.Scattered(image))
+		}
 	}()
 	return fetched
 }
@@ -94,10 +102,17 @@ func (s *Sandbox) AwaitWarm(ctx context.Context) {
 func (s *Sandbox) LoadUsualFiles(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
 	defer cancel()
-	if d := s.currentDisk(); d != nil {
+	if d := s.Disks.current(); d != nil {
 		defer panics.Recover(s.loseTo)
 		d.Lower().LoadUsual(ctx)
 	}
+}
+
+// hints is what a sandbox tells the next start from its snapshots.
+type hints struct {
+	sandbox *Sandbox
+	// hotMemory is the addresses that its processes read first after a start. It changes only under the whole gate.
+	hotMemory []snapshot.Range
 }
 
 // hintedMemory returns the addresses in a working set.
@@ -125,7 +140,7 @@ func joined(ranges []snapshot.Range) (out []snapshot.Range) {
 
 // learn adds the addresses that r had to read first. What was known already
 // was prefetched, and so is never missed. The caller holds the whole gate.
-func (s *Sandbox) learn(r *run) {
+func (h *hints) learn(r *run) {
 	if r.learnt {
 		return
 	}
@@ -135,31 +150,31 @@ func (s *Sandbox) learn(r *run) {
 		missed = append(missed, snapshot.Range{Offset: int64(touched.Start), Length: int64(touched.Size())})
 	}
 	missed = joined(missed)
-	all := joined(slices.Concat(missed, s.hotMemory))
+	all := joined(slices.Concat(missed, h.hotMemory))
 	var size int64
 	for _, r := range all {
 		size += r.Length
 	}
-	if s.hotMemory = all; size > maxHintedMemory {
-		s.hotMemory = missed // the program has moved on
+	if h.hotMemory = all; size > maxHintedMemory {
+		h.hotMemory = missed // the program has moved on
 	}
 }
 
 // workingSet returns the hints for a snapshot with this memory. The caller holds the whole gate.
-func (s *Sandbox) workingSet(ctx context.Context, memory []snapshot.Blob) []snapshot.Hint {
+func (h *hints) workingSet(ctx context.Context, memory []snapshot.Blob) []snapshot.Hint {
 	ctx, cancel := context.WithTimeout(ctx, hintTimeout)
 	defer cancel()
-	hints, _ := s.disk.Lower().Touched(ctx)
+	hints, _ := h.sandbox.Disks.main.Lower().Touched(ctx)
 	// Offsets in a blob are addresses, so a range belongs to whichever blobs have data there.
-	room, clusters := int64(maxHintedMemory), clustersOf(s.hotMemory)
+	room, clusters := int64(maxHintedMemory), clustersOf(h.hotMemory)
 	for i, blob := range memory {
 		hint := snapshot.Hint{Memory: i}
 		for _, cluster := range clusters {
-			if room <= 0 || s.wasRandom(ctx, blob, cluster) {
+			if room <= 0 || h.wasRandom(ctx, blob, cluster) {
 				continue
 			}
 			for _, r := range cluster {
-				if size := s.dataBytes(ctx, blob, r.Offset, r.Length); size > 0 && room > 0 {
+				if size := h.dataBytes(ctx, blob, r.Offset, r.Length); size > 0 && room > 0 {
 					hint.Ranges, room = append(hint.Ranges, r), room-size
 				}
 			}
@@ -169,7 +184,7 @@ func (s *Sandbox) workingSet(ctx context.Context, memory []snapshot.Blob) []snap
 		}
 	}
 	if ctx.Err() == nil {
-		s.hotMemory = hintedMemory(hints) // the rest need not be looked at again
+		h.hotMemory = hintedMemory(hints) // the rest need not be looked at again
 	}
 	return hints
 }
@@ -185,25 +200,26 @@ func clustersOf(ranges []snapshot.Range) (clusters [][]snapshot.Range) {
 	return clusters
 }
 
-func (s *Sandbox) wasRandom(ctx context.Context, blob snapshot.Blob, cluster []snapshot.Range) bool {
+func (h *hints) wasRandom(ctx context.Context, blob snapshot.Blob, cluster []snapshot.Range) bool {
 	var size int64
 	for _, r := range cluster {
 		size += r.Length
 	}
 	from, to := cluster[0].Offset-neighbourhood, cluster[len(cluster)-1].End()+neighbourhood
-	return size < leastCluster && s.dataBytes(ctx, blob, from, to-from) == to-from
+	return size < leastCluster && h.dataBytes(ctx, blob, from, to-from) == to-from
 }
 
 // usualFiles returns the files that the sandbox and its relatives read. The caller holds the whole gate.
-func (s *Sandbox) usualFiles(ctx context.Context) snapshot.FileSet {
+func (h *hints) usualFiles(ctx context.Context) snapshot.FileSet {
+	s := h.sandbox
 	ctx, cancel := context.WithTimeout(ctx, hintTimeout)
 	defer cancel()
-	inherited, _ := s.disk.Lower().Usual(ctx)
-	return snapshot.Union(s.disk.Reread(), inherited)
+	inherited, _ := s.Disks.main.Lower().Usual(ctx)
+	return snapshot.Union(s.Disks.main.Reread(), inherited)
 }
 
-func (s *Sandbox) dataBytes(ctx context.Context, blob snapshot.Blob, off, n int64) (size int64) {
-	data, _ := blob.DataRanges(ctx, s.rt.cfg.Chunks, off, n)
+func (h *hints) dataBytes(ctx context.Context, blob snapshot.Blob, off, n int64) (size int64) {
+	data, _ := blob.DataRanges(ctx, h.sandbox.rt.cfg.Chunks, off, n)
 	for _, d := range data {
 		size += d.Length
 	}

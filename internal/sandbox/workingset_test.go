@@ -116,7 +116,7 @@ func TestAChildIsGivenTheFilesThatItsParentRead(t *testing.T) {
 			}
 		}
 	}
-	lower := child.disk.Lower()
+	lower := child.Disks.main.Lower()
 	await("no file is expected", func() bool { usual, _ := lower.Usual(t.Context()); return len(usual["d"]) > 0 })
 	child.sh(`cat /d/{a,k,t} >/dev/null`)
 	await("the last file was never warmed", func() bool { return pagecache.Cached(lower.Path+"/d/z", 0, 0) >= size })

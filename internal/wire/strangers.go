@@ -81,6 +81,9 @@ func publicConnOf(c net.Conn) *publicConn {
 	return c.(*publicConn)
 }
 
+// Socket returns what lies beneath a connection that a handler of ServePublic has hijacked.
+func Socket(c net.Conn) *net.TCPConn { return publicConnOf(c).Conn.(*net.TCPConn) }
+
 type publicListener struct {
 	net.Listener
 

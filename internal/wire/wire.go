@@ -16,6 +16,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/wire/mux"
 )
 
 // MaxMessage bounds every request: 8 MiB of file, as base64 in JSON, and room to spare.
@@ -28,6 +29,8 @@ const (
 	dialTimeout = 5 * time.Second
 	redialAfter = time.Second
 	peerIdle    = 30 * time.Second
+
+	callerPingAfter, callerPingTimeout = 15 * time.Second, time.Minute
 )
 
 // idleTimeout ends a connection on which no call is under way.
@@ -51,8 +54,8 @@ func newServer(config *tls.Config, handler http.Handler) *http.Server {
 			// Each stream may leave 1 MiB unread, as when a sandbox does not read its port. Those must not use up the
 			// window that all of a gateway's calls share.
 			MaxReceiveBufferPerConnection: 1 << 30,
-			SendPingTimeout:               15 * time.Second,
-			PingTimeout:                   time.Minute,
+			SendPingTimeout:               callerPingAfter,
+			PingTimeout:                   callerPingTimeout,
 		},
 	}
 	server.Protocols.SetHTTP1(true)
@@ -63,6 +66,7 @@ func newServer(config *tls.Config, handler http.Handler) *http.Server {
 
 func serve(ctx context.Context, server *http.Server, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	server.BaseContext = func(net.Listener) context.Context { return mux.Until(ctx) }
 
 	var err error
 	if server.TLSConfig != nil {
@@ -74,6 +78,16 @@ func serve(ctx context.Context, server *http.Server, listener net.Listener) erro
 		return nil
 	}
 	return err
+}
+
+// ForGateways is a host's handler, which also takes gateways' calls over one connection each, while offered says so.
+func ForGateways(keys *Keys, handler http.Handler, offered func() bool) http.Handler {
+	return mux.Server{
+		Handler: handler,
+		Offered: func(*http.Request) bool { return offered() },
+		Admit:   func(next http.Handler) http.Handler { return keys.Admit(next, Gateway) },
+		Silence: callerPingAfter + callerPingTimeout,
+	}
 }
 
 // HandlerOptions are those of every service. classify gives errors their kind.
@@ -89,8 +103,11 @@ func HandlerOptions(classify func(error) *api.Failure) connect.HandlerOption {
 
 // Dialer makes clients of other roles. They share its connections.
 type Dialer struct {
-	HTTP   *http.Client
-	scheme string
+	HTTP    *http.Client
+	inTurns *http.Client
+	scheme  string
+	keys    *Keys
+	routes  sync.Map // address -> *mux.Route
 }
 
 // NewDialer returns a Dialer that authenticates with keys.
@@ -112,7 +129,7 @@ func newDialer(keys *Keys, idle time.Duration) *Dialer {
 		MaxConnsPerHost: 2,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}
-	d := &Dialer{HTTP: &http.Client{Transport: transport}, scheme: "https://"}
+	d := &Dialer{HTTP: &http.Client{Transport: transport}, inTurns: &http.Client{Transport: &inTurns{Transport: transport}}, scheme: "https://", keys: keys}
 	if keys == nil {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		d.scheme = "http://"
@@ -164,7 +181,8 @@ func (d *Dialer) Host(addr string) apiconnect.HostClient {
 
 // Guest returns a client of the sandboxes on the host at addr.
 func (d *Dialer) Guest(addr string) apiconnect.GuestClient {
-	return apiconnect.NewGuestClient(d.HTTP, d.URL(addr), connect.WithInterceptors(tracing...))
+	route, _ := d.routes.LoadOrStore(addr, &mux.Route{URL: d.URL(addr), TLS: d.keys.Mutual(), Plain: d.inTurns, Silence: pingAfter + pingTimeout})
+	return apiconnect.NewGuestClient(route.(*mux.Route), d.URL(addr), connect.WithInterceptors(tracing...))
 }
 
 // Janitor returns a client of the janitor at addr.

@@ -164,6 +164,10 @@ func (f filler) fill(m protoreflect.Message) {
 		case field.Name() == "target" && field.Message() != nil && f.IntN(10) > 0:
 			f.fill(m.Mutable(field).Message())
 		case f.IntN(3) > 0 || field.Name() == "generation":
+		case field.IsMap() && field.MapValue().Message() != nil:
+			f.fill(m.Mutable(field).Map().Mutable(f.value(field.MapKey()).MapKey()).Message())
+		case field.IsList() && field.Message() != nil:
+			f.fill(m.Mutable(field).List().AppendMutable().Message())
 		case field.IsMap():
 			m.Mutable(field).Map().Set(f.value(field.MapKey()).MapKey(), f.value(field.MapValue()))
 		case field.IsList():

@@ -1,5 +1,5 @@
 // Package attack plays a hostile sandbox, image and caller against `forkyard up`.
-// It runs in a network namespace with no way out. journal/attack-review.md has the story.
+// It runs in a network namespace with no way out. journal/runs/attack-review.md has the story.
 package attack
 
 import (

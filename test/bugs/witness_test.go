@@ -26,7 +26,7 @@ while True: print(time.time_ns()); time.sleep(0.005)' &>/times & until [ -s /tim
 		paused := time.Now().UnixNano()
 		var stored atomic.Int64
 		store.fault.Store(new(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-			if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/"+ledger.MarkPrefix) {
+			if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/"+ledger.StoreMarkPrefix) {
 				time.Sleep(late)
 				stored.CompareAndSwap(0, time.Now().UnixNano())
 			}

@@ -6,8 +6,8 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,12 +17,13 @@ import (
 
 // A Bucket is as much of S3 as the cluster uses, in memory.
 type Bucket struct {
-	mu      sync.Mutex
-	objects map[string][]byte
+	mu sync.Mutex
+	// dirs has the objects by directory, so that a large bucket lists a small one quickly.
+	dirs map[string]map[string][]byte
 }
 
 // NewBucket returns an empty one, which is called "bucket".
-func NewBucket() *Bucket { return &Bucket{objects: map[string][]byte{}} }
+func NewBucket() *Bucket { return &Bucket{dirs: map[string]map[string][]byte{}} }
 
 func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/bucket"), "/")
@@ -31,18 +32,22 @@ func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusInternalServerError)
 		return
 	}
-	b.mu.Lock()
-	data, found := b.objects[name]
-	switch {
-	case name == "" && r.Method == http.MethodGet:
-		defer b.mu.Unlock()
-		b.listLocked(w, r)
+	if name == "" && r.Method == http.MethodGet {
+		b.list(w, r)
 		return
+	}
+	dir, _ := path.Split(name)
+	b.mu.Lock()
+	data, found := b.dirs[dir][name]
+	switch {
 	case name != "" && r.Method == http.MethodPut:
-		b.objects[name] = body
+		if b.dirs[dir] == nil {
+			b.dirs[dir] = map[string][]byte{}
+		}
+		b.dirs[dir][name] = body
 		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, md5.Sum(body)))
 	case r.Method == http.MethodDelete:
-		delete(b.objects, name)
+		delete(b.dirs[dir], name)
 		w.WriteHeader(http.StatusNoContent)
 	}
 	b.mu.Unlock()
@@ -55,7 +60,7 @@ func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (b *Bucket) listLocked(w http.ResponseWriter, r *http.Request) {
+func (b *Bucket) list(w http.ResponseWriter, r *http.Request) {
 	type object struct {
 		Key          string
 		Size         string
@@ -65,11 +70,19 @@ func (b *Bucket) listLocked(w http.ResponseWriter, r *http.Request) {
 		XMLName  xml.Name `xml:"ListBucketResult"`
 		Contents []object
 	}
-	query := r.URL.Query()
-	for _, name := range slices.Sorted(maps.Keys(b.objects)) {
-		if strings.HasPrefix(name, query.Get("prefix")) && name > query.Get("start-after") {
-			page.Contents = append(page.Contents, object{name, strconv.Itoa(len(b.objects[name])), time.Now()})
+	prefix, after := r.URL.Query().Get("prefix"), r.URL.Query().Get("start-after")
+	b.mu.Lock()
+	for dir, objects := range b.dirs {
+		if !strings.HasPrefix(dir, prefix) && !strings.HasPrefix(prefix, dir) {
+			continue
+		}
+		for name, data := range objects {
+			if strings.HasPrefix(name, prefix) && name > after {
+				page.Contents = append(page.Contents, object{name, strconv.Itoa(len(data)), time.Now()})
+			}
 		}
 	}
+	b.mu.Unlock()
+	slices.SortFunc(page.Contents, func(a, b object) int { return strings.Compare(a.Key, b.Key) })
 	_ = xml.NewEncoder(w).Encode(page)
 }

@@ -35,10 +35,17 @@ var Binary = sync.OnceValues(func() (string, error) {
 })
 
 // Checkout returns the root of this source tree.
-func Checkout() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "../..")
-}
+var Checkout = sync.OnceValue(func() string {
+	for dir := startDir; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir
+		}
+	}
+	panic("tests of a cluster must start inside the checkout, and not in " + startDir)
+})
+
+// startDir is kept because a test may leave it.
+var startDir, _ = os.Getwd()
 
 const (
 	// dumpLead is how long before `go test` gives up the roles are asked for their goroutines.

@@ -37,7 +37,7 @@ func BenchmarkIdle(b *testing.B) {
 	b.Cleanup(server.Close)
 	c := clustertest.Start(b, "--hosts", "1", "--monitor", "--store", "s3://key:secret@"+server.Listener.Addr().String()+"/bucket?tls=0")
 	r := &rig{ctx: b.Context(), yard: c.AcceptInterrupted().Client, task: work.NewJob(work.Weight, *seed).Task(0)}
-	defer r.task.Hold()()
+	defer r.task.Retain()()
 	r.prepare()
 	store.slow.Store(true)
 	idle := idleCPU()
@@ -55,6 +55,7 @@ func BenchmarkIdle(b *testing.B) {
 	run("resident", func(s *sheet) { s.resume(func(*client.Sandbox) {}) })
 	run("parked", func(s *sheet) { s.resume(s.park) })
 	run("cold", func(s *sheet) { s.resume(s.pauseAndEvict) })
+	run("firstcold", (*sheet).firstCold)
 	run("snapshot", (*sheet).snapshot)
 	run("batch", (*sheet).batch)
 	run("repository", (*sheet).repository)
@@ -179,13 +180,30 @@ func (s *sheet) resume(putAside func(*client.Sandbox)) {
 	for s.Loop() {
 		putAside(box)
 		call, before := state.Answer(), s.store.gets.Load()
-		s.time("answered", func() {
-			s.time("resume", func() { must(box.Resume(s.ctx, s.options)) })
-			must(s.call(box, call))
-		})
+		s.answerResumed(box, call)
 		gets += s.store.gets.Load() - before
 	}
 	s.ReportMetric(float64(gets)/float64(s.N), "gets")
+}
+
+// firstCold resumes each rollout once, as after a preemption. It has run only on a warm host, and so has learnt little of its working set.
+func (s *sheet) firstCold() {
+	for round := 0; s.Loop(); round++ {
+		state := s.task.Rollout(s.Name(), round)
+		s.destroy(s.forkAndCall(1, s.task.Rollout("sibling", round).Answer))
+		box := s.forkAndCall(1, state.Answer)[0]
+		must(s.call(box, state.Dirty(256, true)))
+		s.pauseAndEvict(box)
+		s.answerResumed(box, state.Answer())
+		must(box.Destroy(s.ctx))
+	}
+}
+
+func (s *sheet) answerResumed(box *client.Sandbox, call work.Call) {
+	s.time("answered", func() {
+		s.time("resume", func() { must(box.Resume(s.ctx, s.options)) })
+		must(s.call(box, call))
+	})
 }
 
 func (s *sheet) park(box *client.Sandbox) {

@@ -28,6 +28,7 @@ import (
 var (
 	parts  = flag.String("parts", "forks,resumes,empty,calls,memory", "what to measure, after preparing a task")
 	rounds = flag.Int("rounds", 40, "groups of forks; the other parts scale with it")
+	tasks  = flag.Int("preempt", 0, "measure only the pause and the resume of that many tasks' rollouts, between two hosts")
 	seed   = flag.Uint64("seed", rand.Uint64(), "decides the task and its calls")
 )
 
@@ -45,7 +46,11 @@ func main() {
 	yard, err := client.FromEnv(client.AcceptInterrupted())
 	must(err)
 	r := &rig{ctx: context.Background(), yard: yard, task: work.NewJob(work.Weight, *seed).Task(0)}
-	defer r.task.Hold()()
+	if *tasks > 0 {
+		r.preemption()
+		return
+	}
+	defer r.task.Retain()()
 	r.prepare()
 	measures := map[string]func(){"forks": r.forks, "resumes": r.resumes, "calls": r.calls, "empty": r.empty, "memory": r.memory}
 	for part := range strings.SplitSeq(*parts, ",") {
@@ -71,21 +76,28 @@ func (r *rig) call(box *client.Sandbox, call work.Call) error {
 	return call.Check(int(result.Exit.Code), result.Stdout, result.Stderr)
 }
 
-func (r *rig) prepare() {
-	stages := r.task.Stages()
-	box, err := r.yard.Create(r.ctx, "base", client.Options{Queue: time.Minute})
+// snapshotOf prepares a task, and tells note how long each stage took.
+func (r *rig) snapshotOf(task *work.Task, options client.Options, note func(string, ...time.Duration)) (snap *client.Snapshot, host string) {
+	stages := task.Stages()
+	box, err := r.yard.Create(r.ctx, "base", options)
 	must(err)
-	r.options = client.Options{Host: box.Host(), Queue: time.Minute}
-	log.Println("measuring the task's preparation")
 	for i, name := range []string{"clone", "install", "serve", "warm"} {
 		for _, file := range stages[i].Files {
 			must(box.Write(r.ctx, work.Dir+"/"+file.Name, file.Data))
 		}
-		report(name, timed(func() { must(r.call(box, stages[i].Call)) }))
+		note(name, timed(func() { must(r.call(box, stages[i].Call)) }))
 	}
-	report("snapshot", timed(func() { r.snap, err = box.Snapshot(r.ctx) }))
+	note("snapshot", timed(func() { snap, err = box.Snapshot(r.ctx) }))
 	must(err)
+	host = box.Host()
 	must(box.Destroy(r.ctx))
+	return snap, host
+}
+
+func (r *rig) prepare() {
+	log.Println("measuring the task's preparation")
+	r.options = client.Options{Queue: time.Minute}
+	r.snap, r.options.Host = r.snapshotOf(r.task, r.options, report)
 	// The first children fill the caches.
 	state := r.task.Rollout("first", 0)
 	r.destroy(r.forkAndCall(2, state.Grade))

@@ -19,7 +19,7 @@ func BenchmarkPause(b *testing.B) {
 	const width, pages = 96, 6144
 	c := clustertest.Start(b, "--hosts", "1", "--host-memory", "8GiB")
 	r := &rig{ctx: b.Context(), yard: c.AcceptInterrupted().Client, task: work.NewJob(work.Weight, *seed).Task(0)}
-	defer r.task.Hold()()
+	defer r.task.Retain()()
 	r.prepare()
 	var cpu time.Duration
 	for round := 0; b.Loop(); round++ {

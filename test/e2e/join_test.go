@@ -29,6 +29,10 @@ func TestHostsComeAndGoWithOneToken(t *testing.T) {
 		t.Cleanup(func() { m.stop() })
 	}
 	f.restartEach()
+	out, err := f.command("keygen", "token", f.authority(), "--etcd", f.members[0].address, "--store", "s3://no-bucket").CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "an S3 store is") {
+		t.Errorf("a token for a wrong store gives %v: %.200s", err, out)
+	}
 	token := f.keygen("token", f.authority(), "--etcd", f.members[0].address, "--store", filepath.Join(f.dir, "store"))
 	for _, wrong := range []string{token[:len(token)-9], "", "secret"} {
 		out, err := f.command("host", "--join", wrong, "--etcd", f.members[0].address, "--dir", t.TempDir()).CombinedOutput()

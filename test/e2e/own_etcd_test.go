@@ -119,3 +119,15 @@ func TestAnEtcdWithItsOwnAuthorityAndUsers(t *testing.T) {
 		t.Errorf("the fork has %q", got)
 	}
 }
+
+func TestUpOnAnEtcdWithItsOwnAuthority(t *testing.T) {
+	t.Parallel()
+	keys := filepath.Join(t.TempDir(), "theirs")
+	check(t, wire.Generate(keys, nil))
+	ca, cert, key := filepath.Join(keys, wire.CAFile), filepath.Join(keys, wire.CertFile), filepath.Join(keys, wire.KeyFile)
+	server := must(embedded.Start(t.Context(), embedded.Config{Dir: t.TempDir(), NoSync: true, Cert: cert, Key: key, CA: ca}))(t)
+	t.Cleanup(server.Close)
+	yard := clustertest.Start(t, "--hosts", "1", "--host-memory", "3GiB",
+		"--etcd", server.Endpoints()[0], "--etcd-ca", ca, "--etcd-cert", cert, "--etcd-key", key)
+	must(yard.Create(t.Context(), "base"))(t)
+}

@@ -38,6 +38,14 @@ func TestRetries(t *testing.T) {
 		}
 	})
 
+	t.Run("forks that race a crash of the daemon alone all succeed", func(t *testing.T) {
+		syscall.Kill(c.Part("host1", "daemon"), syscall.SIGKILL)
+		for range 8 {
+			wantOutput(t, must(c.Create(ctx, "base"))(t), "echo well", "well")
+		}
+		wantOutput(t, must(c.Create(ctx, "base", client.Options{Host: "host1"}))(t), "echo well", "well")
+	})
+
 	t.Run("a late pause or resume undoes nothing", func(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)
 		batch := func(method func(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error), key string) {

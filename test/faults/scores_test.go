@@ -69,7 +69,10 @@ func (t *trial) gradeThroughEtcdOutage() (interrupted int) {
 	commands := append(variants("for i in $(seq 16); do sleep 0.5; done; echo ok", 15*time.Second), endless)
 	b, snapshot := t.prepare(t.rig.Hosts[0], false)
 	defer b.Prove()
-	return grade(t.create(snapshot, len(commands), t.rig.Hosts[0], nil), commands, func() {
+	boxes := t.create(snapshot, len(commands), t.rig.Hosts[0], nil)
+	// Without this they wait for their programs, and the store excuses them before the fence can.
+	grade(boxes, slices.Repeat([]graded{{script: "timeout 60 bash -c 'seq 0; sleep 0'"}}, len(boxes)), func() {})
+	return grade(boxes, commands, func() {
 		var wg sync.WaitGroup
 		wg.Go(func() { t.inject(rig.NoStore, t.rig.Hosts[0], func() { time.Sleep(20 * time.Second) }) })
 		for _, member := range t.rig.Etcd {

@@ -31,6 +31,7 @@ var steps = []step{
 	{"frameworks", false, []string{"scripts/test-frameworks.sh", "pinned", "install"}},
 	{"ceph", false, []string{"deploy/ceph.sh", "fetch"}},
 	{"minio", false, []string{"make", "minio"}},
+	{"helm", false, []string{"make", "helm"}},
 	{"guest", false, []string{"test/stock/guest.sh", "build"}},
 }
 

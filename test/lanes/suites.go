@@ -78,12 +78,12 @@ var suites = []*suite{
 	{name: "process", lanes: 1, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox/process/..."}, flags: race},
 	{name: "kernel", lanes: 1, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox/..."}, flags: race},
 	{name: "cli", lanes: 1, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"internal/cli", "internal/bench/..."}, flags: race},
-	{name: "units", lanes: 2, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "test/faults/...", "test/lanes"}, flags: race},
+	{name: "units", lanes: 2, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "test/docs", "test/faults/...", "test/lanes"}, flags: race},
 	{name: "e2e", lanes: 2, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/e2e"}, flags: race},
 	{name: "attack", lanes: 1, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/attack"}, flags: race},
 	{name: "programs", lanes: 2, cores: 4, needs: goNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
 	{name: "upgrade", lanes: 2, cores: 4, needs: []string{"race", "binary", "base", "venv", "released"}, reads: []string{product, "scripts/released.sh"}, packages: []string{"test/upgrade"}, flags: race},
-	{name: "bugs", lanes: 2, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/soak"}, flags: race},
+	{name: "bugs", lanes: 2, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/scale", "test/soak"}, flags: race},
 
 	{name: "verifiers", lanes: 1, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/test_verifiers.py", markers: "not known", venv: verifiersVenv},
 	{name: "frameworks", lanes: 2, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "not known", venv: harborVenv},
@@ -94,6 +94,7 @@ var suites = []*suite{
 	{name: "fixed-python", tier: inCI, lanes: 20, cores: 2, needs: append([]string{"released"}, pythonNeeds...), reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
 	{name: "faults", tier: inCI, lanes: 2, cores: 5, needs: []string{"compile", "binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
 	{name: "minio", tier: inCI, lanes: 1, cores: 2, needs: []string{"race", "minio"}, packages: []string{"internal/store/blob"}, constraint: "minio", flags: []string{"-race", "-tags", "minio"}},
+	{name: "chart", tier: inCI, lanes: 1, cores: 2, needs: []string{"race", "binary", "base", "minio", "helm"}, reads: []string{product, "deploy/helm", "scripts/image.sh"}, packages: []string{"test/kubernetes"}, flags: race},
 	{name: "stock", tier: inCI, lanes: 1, cores: 8, needs: []string{"guest"}, reads: []string{product, "deploy", "test/stock", "internal/sandbox"}, script: []string{"test/stock/run.sh"}},
 	{name: "demo", tier: inCI, lanes: 1, cores: 2, needs: []string{"binary", "base"}, reads: clusterReads, script: []string{"make", "demo"}},
 
@@ -108,6 +109,7 @@ var elsewhere = map[string]string{
 	"test/faults: ceph && slow": "make faults-slow",
 	"internal/store/blob: ceph": "make faults-slow",
 	"test/zdtm: slow":           "make zdtm",
+	"test/soak: slow":           "make soak",
 }
 
 // choose returns the suites with those names. "known" stands for known-go, known-python and the like.

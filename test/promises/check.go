@@ -16,7 +16,7 @@ import (
 	"strings"
 )
 
-const promises = 96
+const promises = 103
 
 var titles = map[string]string{
 	"P1": "a snapshot gives the same bytes", "P2": "a pause gives the same bytes", "P3": "saves outlive their host and a storage node",
@@ -38,6 +38,8 @@ var titles = map[string]string{
 	"P75": "the log has no secret", "P80": "diff is exact", "P81": "a capture leaves its sandbox as it was", "P82": "output is exact",
 	"P83": "a started command's result is kept", "P91": "nothing is killed within its limit", "P92": "programs run as in a container",
 	"P94": "commands go on without etcd", "P95": "a host that returns keeps its sandboxes", "P96": "a crash is known at once",
+	"P97": "a request to a service outlives a move", "P98": "a service's secret shows nowhere", "P99": "a loss goes back only to a periodic save",
+	"P100": "a pause keeps its deadline", "P101": "no fault is an exit code through Docker",
 	"P63": "clients carry on beside a fault", "P64": "the cluster heals", "P65": "no role crashes", "P66": "status tells the truth",
 }
 

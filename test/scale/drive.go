@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,13 +15,14 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 const siblings, callers = 16, 256
 
 var ofTheJob = map[string]string{"run": "job"}
 
-// A job is a trainer that only forks, saves and destroys. Each phase returns how many sandboxes it dealt with.
+// A job is a trainer. Each phase returns how many sandboxes it dealt with.
 type job struct {
 	yard      *client.Client
 	snapshots []*client.Snapshot
@@ -30,22 +33,33 @@ type job struct {
 	digests map[string]string
 }
 
-// drive runs phases, and prints a line for each.
+type phase func(context.Context) (int, error)
+
+// drive runs phases, and prints a line for each. Those that a + joins run side by side.
 func (r *rig) drive(ctx context.Context, names []string) error {
 	j := &job{yard: r.yard}
-	phases := map[string]func(context.Context) (int, error){
+	phases := map[string]phase{
 		"prepare": j.prepare, "pause": batch(j.yard.Pause), "resume": batch(j.yard.Resume), "destroy": j.destroy,
-		"save-each": j.saveEach, "destroy-each": j.destroyEach,
+		"save-each": j.saveEach, "destroy-each": j.destroyEach, "calls": j.calls, "churn": j.churn,
 		"storm": func(ctx context.Context) (int, error) { return j.fork(ctx, *tasks) },
 		"fill":  func(ctx context.Context) (int, error) { return j.fork(ctx, (*live-len(j.boxes))/siblings) },
-		"idle":  func(context.Context) (int, error) { time.Sleep(10 * time.Second); return len(j.boxes), nil },
+		"idle":  func(context.Context) (int, error) { time.Sleep(*lasting); return len(j.boxes), nil },
 	}
-	fmt.Println("phase        sandboxes  seconds | CPU s: etcd  hosts gateway janitor | etcd: txns    puts   reads  MB  bytes each | slowest renewal  late")
+	fmt.Println(heading)
 	for _, name := range names {
-		if phases[name] == nil {
+		parts := strings.Split(name, "+")
+		if slices.ContainsFunc(parts, func(part string) bool { return phases[part] == nil }) {
 			return fmt.Errorf("there is no phase %q", name)
 		}
-		if err := r.measure(ctx, name, phases[name]); err != nil {
+		err := r.measure(ctx, name, func(ctx context.Context) (int, error) {
+			counts := make([]int, len(parts))
+			err := each(len(parts), len(parts), func(i int) (err error) {
+				counts[i], err = phases[parts[i]](ctx)
+				return err
+			})
+			return counts[0], err
+		})
+		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		if err := j.check(ctx, name); err != nil {
@@ -55,36 +69,13 @@ func (r *rig) drive(ctx context.Context, names []string) error {
 	return nil
 }
 
-func (r *rig) measure(ctx context.Context, name string, phase func(context.Context) (int, error)) error {
-	before, err := r.sample()
-	if err != nil {
-		return err
-	}
-	defer r.profile(name)()
-	began := time.Now()
-	n, err := phase(ctx)
-	if err != nil {
-		return err
-	}
-	took := time.Since(began)
-	time.Sleep(300 * time.Millisecond) // etcd counts its bytes when it writes them out
-	after, err := r.sample()
-	rise := func(name string) float64 { return after[name] - before[name] }
-	const used = "etcd_mvcc_db_total_size_in_use_in_bytes"
-	fmt.Printf("%-12s %9d %8.2f | %11.1f %6.1f %7.1f %7.1f | %10.0f %7.0f %7.0f %4.0f %10.0f | %15.2f %5.0f\n", name, n, took.Seconds(),
-		rise("etcd"), rise("hosts"), rise("gateway"), rise("janitor"),
-		rise("etcd_server_proposals_committed_total"), rise("etcd_mvcc_put_total"), rise("etcd_mvcc_range_total"), after[used]/1e6, rise(used)/float64(n),
-		after["slowest_renewal"], after["late_renewals"])
-	return err
-}
-
 // check lists the job after a phase: each sandbox once, in the right state, saved anew by a pause and not by a resume.
 func (j *job) check(ctx context.Context, phase string) error {
 	state, checked := map[string]api.Sandbox_State{"pause": api.Sandbox_PAUSED, "resume": api.Sandbox_LIVE, "destroy": 0}[phase]
 	if !checked {
 		return nil
 	}
-	listed, err := j.yard.ListSandboxes(ctx, ofTheJob)
+	listed, err := j.list(ctx)
 	if err != nil {
 		return err
 	}
@@ -105,6 +96,16 @@ func (j *job) check(ctx context.Context, phase string) error {
 		return fmt.Errorf("wrong answer: %d are listed, of %d", len(listed), len(j.boxes))
 	}
 	return nil
+}
+
+// list asks for the largest pages.
+func (j *job) list(ctx context.Context) (all []*api.Sandbox, _ error) {
+	for page := ""; ; {
+		res, err := client.Call(ctx, j.yard, j.yard.Yard.ListSandboxes, &api.ListRequest{Labels: ofTheJob, Page: page, Limit: ledger.MaxPage})
+		if all, page = append(all, res.GetSandboxes()...), res.GetNextPage(); page == "" {
+			return all, err
+		}
+	}
 }
 
 func each(n, atOnce int, do func(int) error) error {

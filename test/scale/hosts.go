@@ -6,11 +6,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/forkyard/forkyard/internal/host"
 	"github.com/forkyard/forkyard/internal/host/warden"
@@ -20,43 +24,55 @@ import (
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 // paperCores is what each host takes itself to have, whatever this machine has.
 const paperCores = 4
 
-// serveHosts runs paper hosts until one fails.
-func serveHosts(ctx context.Context, etcd, report string) error {
+// serveHosts runs paper hosts until one fails. It reports at -listen, and they take the ports from -ports on, or any.
+func serveHosts(ctx context.Context, keys *wire.Keys) error {
+	machine, _, err := net.SplitHostPort(*listen)
+	if err != nil {
+		return err
+	}
 	failed := make(chan error, *hosts+1)
 	slog.SetLogLoggerLevel(slog.LevelWarn)
 	seen := new(renewals)
-	mux := http.NewServeMux()
-	mux.Handle("/metrics", seen)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	go func() { failed <- http.ListenAndServe(report, mux) }()
+	promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: slowestRenewal}, seen.takeSlowest)
+	promauto.NewCounterFunc(prometheus.CounterOpts{Name: lateRenewals}, func() float64 { return float64(seen.late.Load()) })
+	monitor, err := net.Listen("tcp", *listen)
+	if err != nil {
+		return err
+	}
+	go func() { failed <- http.Serve(monitor, wire.Monitor(func() error { return nil })) }()
 	for i := range *hosts {
-		go func() { failed <- runHost(ctx, fmt.Sprint("host", i), etcd, &paperFence{renewals: seen}) }()
+		port := 0
+		if *ports > 0 {
+			port = *ports + i
+		}
+		config := host.Config{Name: fmt.Sprint(*name, i), Address: net.JoinHostPort(machine, strconv.Itoa(port)), Keys: keys}
+		go func() { failed <- runHost(ctx, config, &paperFence{renewals: seen}) }()
 		time.Sleep(ledger.RenewInterval / time.Duration(*hosts)) // real ones do not renew in step
 	}
 	return <-failed
 }
 
-func runHost(ctx context.Context, name, etcd string, fence host.Fence) error {
-	records, err := ledger.Open(ctx, ledger.Config{Endpoints: []string{etcd}})
+func runHost(ctx context.Context, config host.Config, fence host.Fence) error {
+	records, err := ledger.Open(ctx, ledger.Config{Endpoints: strings.Split(*etcd, ","), TLS: config.Keys.ToEtcd()})
 	if err != nil {
 		return err
 	}
-	store, err := blob.Open(ctx, filepath.Join(*memory, "store"))
+	whole, err := blob.Open(ctx, *store)
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", config.Address)
 	if err != nil {
 		return err
 	}
-	config := host.Config{
-		Name: name, Address: listener.Addr().String(), Dir: filepath.Join(*memory, name), Ledger: records, Store: blob.Prefixed(store, records.ClusterID()),
-	}
+	config.Address, config.Dir = listener.Addr().String(), filepath.Join(*memory, config.Name)
+	config.Ledger, config.Store = records, blob.Prefixed(whole, records.ClusterID())
 	scratch, err := pack.OpenScratch(filepath.Join(config.Dir, "scratch"))
 	if err != nil {
 		return err
@@ -72,19 +88,22 @@ func runHost(ctx context.Context, name, etcd string, fence host.Fence) error {
 	})
 }
 
-// renewals is what all hosts' fences have seen since it was last asked.
+// renewals is what all hosts' fences have seen.
 type renewals struct {
+	// late counts those that came after the term's end, when a real host would have frozen its sandboxes.
+	late atomic.Int64
+
 	mu      sync.Mutex
 	slowest time.Duration
-	// late counts those that came after the term's end, when a real host would have frozen its sandboxes.
-	late int
 }
 
-func (r *renewals) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+// takeSlowest returns the seconds of the slowest since it was last called.
+func (r *renewals) takeSlowest() float64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, _ = fmt.Fprintf(w, "slowest_renewal %f\nlate_renewals %d\n", r.slowest.Seconds(), r.late)
-	r.slowest, r.late = 0, 0
+	slowest := r.slowest
+	r.slowest = 0
+	return slowest.Seconds()
 }
 
 type paperFence struct {
@@ -97,7 +116,7 @@ func (f *paperFence) Extend(sent warden.Instant, term time.Duration) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.slowest = max(r.slowest, time.Duration(warden.Now()-sent)); f.deadline.Load() != 0 && !f.Open() {
-		r.late++
+		r.late.Add(1)
 	}
 	f.deadline.Store(max(f.deadline.Load(), int64(sent)+int64(term)))
 	return nil

@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/netip"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -42,7 +42,8 @@ func (r *paperRuntime) Start(_ context.Context, root snapshot.Root, options sand
 			return nil, err
 		}
 	}
-	return &paperSandbox{runtime: r, root: root, done: make(chan struct{})}, nil
+	life, end := context.WithCancel(context.Background())
+	return &paperSandbox{id: options.ID, runtime: r, root: root, life: life, end: end}, nil
 }
 
 func (*paperRuntime) Alone(ctx context.Context) (context.Context, func(), error) {
@@ -68,10 +69,14 @@ func (*paperRuntime) WaitForStore()                                      {}
 
 // A paperSandbox saves a real manifest, so that the host's own uploads and the collector have work.
 type paperSandbox struct {
+	// Commands is nil: of those it takes only Exec.
+	host.Commands
+
+	id      string
 	runtime *paperRuntime
 	root    snapshot.Root
-	ended   atomic.Bool
-	done    chan struct{}
+	life    context.Context
+	end     func()
 }
 
 // BeginSnapshot adds a blob, so that every descendant needs this save's pack.
@@ -94,20 +99,38 @@ func (s *paperSandbox) capture(ctx context.Context, more ...snapshot.Blob) (*san
 	return &sandbox.Capture{Root: root, Needs: class}, err
 }
 
-func (s *paperSandbox) Destroy() {
-	if !s.ended.Swap(true) {
-		close(s.done)
+// answer is a KiB that no other sandbox gives, and no other script gets.
+func answer(id, script string) []byte { return fmt.Appendf(nil, "%-512s%-512s", id, script) }
+
+func (s *paperSandbox) Exec(_ context.Context, req *api.ExecRequest, send func(*api.ExecEvent) error) error {
+	for _, event := range []*api.ExecEvent{
+		{Event: &api.ExecEvent_Started{Started: &api.Started{Command: req.Target.GetKey(), StdoutOffset: req.StdoutOffset}}},
+		{Event: &api.ExecEvent_Stdout{Stdout: answer(s.id, req.Script)[req.StdoutOffset:]}},
+		{Event: &api.ExecEvent_Exit{Exit: &api.Exit{Timing: new(api.Timing)}}},
+	} {
+		if err := s.Err(); err != nil {
+			return err
+		}
+		if err := send(event); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
+func (*paperSandbox) AwaitWith(_ context.Context, _ *[]byte, wait func() error) error { return wait() }
+func (*paperSandbox) HasStarted(string) bool                                          { return false }
+
 func (s *paperSandbox) Err() error {
-	if s.ended.Load() {
+	if s.life.Err() != nil {
 		return sandbox.ErrClosed
 	}
 	return nil
 }
 
-func (s *paperSandbox) Done() <-chan struct{}        { return s.done }
+func (s *paperSandbox) AfterEnd(f func()) func() bool { return context.AfterFunc(s.life, f) }
+
+func (s *paperSandbox) Destroy()                     { s.end() }
 func (*paperSandbox) Continue()                      {}
 func (*paperSandbox) ForgetUnreadable(error) bool    { return false }
 func (*paperSandbox) Wake(context.Context) error     { return nil }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -17,15 +16,38 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
-var roles = []string{"etcd", "hosts", "gateway", "janitor"}
-
-// A rig is one process for each of roles, on whatever cores this one may use.
+// A rig is a cluster, and where each of its processes is measured.
 type rig struct {
 	yard     *client.Client
-	pids     map[string]int
-	monitors map[string]string
+	monitors []monitor
+	web      *http.Client
+}
+
+const patience = 2 * time.Minute
+
+func withRig(ctx context.Context, keys *wire.Keys, use func(context.Context, *rig) error) (err error) {
+	r := &rig{web: &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ToEtcd(), DisableKeepAlives: true}}}
+	whenReady := func(ctx context.Context) error {
+		defer r.yard.Close()
+		if err := r.awaitHosts(ctx); err != nil {
+			return err
+		}
+		return use(ctx, r)
+	}
+	if *watch == "" {
+		return r.withOwnRoles(ctx, keys, whenReady)
+	}
+	for pair := range strings.SplitSeq(*watch, ",") {
+		role, url, _ := strings.Cut(pair, "=")
+		r.monitors = append(r.monitors, monitor{role, url})
+	}
+	if r.yard, err = client.FromEnv(client.WithPatience(patience)); err != nil {
+		return err
+	}
+	return whenReady(ctx)
 }
 
 // freeAddresses returns n of them on the loopback.
@@ -41,8 +63,9 @@ func freeAddresses(n int) (addresses []string, err error) {
 	return addresses, nil
 }
 
-// withRig leaves no process and no file. use's context ends if a role does.
-func withRig(ctx context.Context, use func(context.Context, *rig) error) error {
+// withOwnRoles runs one process for each role, and leaves none, and no file. use's context ends if a role does.
+func (r *rig) withOwnRoles(ctx context.Context, keys *wire.Keys, use func(context.Context) error) error {
+	roles := []string{"etcd", "hosts", "gateway", "janitor"}
 	disk, err := os.MkdirTemp("", "scale")
 	if err != nil {
 		return err
@@ -53,7 +76,7 @@ func withRig(ctx context.Context, use func(context.Context, *rig) error) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	at, err := freeAddresses(len(roles) + 2)
+	at, err := freeAddresses(len(roles) + 3)
 	if err != nil {
 		return err
 	}
@@ -61,28 +84,29 @@ func withRig(ctx context.Context, use func(context.Context, *rig) error) error {
 	defer running.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r, etcd := &rig{pids: map[string]int{}, monitors: map[string]string{}}, "http://"+at[0]
+	etcd, store, apiKey := "http://"+at[6], filepath.Join(dir, "store"), ""
+	if keys != nil {
+		etcd, apiKey = "https://"+at[6], keys.APIKeys[0]
+	}
+	at[1] = strings.Replace(at[1], "127.0.0.2", "127.0.0.3", 1) // the hosts take any ports beside it
 	for i, args := range [][]string{
-		{os.Args[0], "-role", "etcd", at[0], disk},
-		{os.Args[0], "-role", "hosts", "-hosts", strconv.Itoa(*hosts), "-memory", dir, etcd, at[1]},
-		{*forkyard, "gateway", "--etcd", etcd, "--monitor", at[2], "--listen", at[4]},
-		{*forkyard, "janitor", "--etcd", etcd, "--monitor", at[3], "--listen", at[5], "--name", "janitor", "--store", filepath.Join(dir, "store")},
+		{os.Args[0], "-role", "etcd", "-keys", *keyDir, "-listen", at[0], at[6], disk},
+		{os.Args[0], "-role", "hosts", "-keys", *keyDir, "-etcd", etcd, "-listen", at[1], "-store", store, "-hosts", strconv.Itoa(*hosts), "-memory", dir},
+		{*forkyard, "gateway", "--keys", *keyDir, "--etcd", etcd, "--monitor", at[2], "--listen", at[4]},
+		{*forkyard, "janitor", "--keys", *keyDir, "--etcd", etcd, "--monitor", at[3], "--listen", at[5], "--name", "janitor", "--store", store},
 	} {
 		cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := cmd.Start(); err != nil {
 			return err
 		}
-		r.pids[roles[i]], r.monitors[roles[i]] = cmd.Process.Pid, "http://"+at[i]
+		r.monitors = append(r.monitors, monitor{roles[i], "http://" + at[i]})
 		running.Go(func() { fail(fmt.Errorf("the %s ended: %w", roles[i], cmd.Wait())) })
 	}
-	if r.yard, err = client.New("http://"+at[4], "", client.WithPatience(2*time.Minute)); err != nil {
+	if r.yard, err = client.New("http://"+at[4], apiKey, client.WithPatience(patience)); err != nil {
 		return err
 	}
-	defer r.yard.Close()
-	if err = r.awaitHosts(ctx); err == nil {
-		err = use(ctx, r)
-	}
+	err = use(ctx)
 	return cmp.Or(context.Cause(ctx), err)
 }
 
@@ -92,56 +116,4 @@ func (r *rig) awaitHosts(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-func get(url string) ([]byte, error) {
-	res, err := http.Get(url)
-	if err != nil {
-		return nil, err
-	}
-	defer res.Body.Close()
-	return io.ReadAll(res.Body)
-}
-
-// sample returns etcd's and the hosts' metrics, and under each role's name its seconds of CPU.
-func (r *rig) sample() (map[string]float64, error) {
-	values := map[string]float64{}
-	for role, pid := range r.pids {
-		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-		if err != nil {
-			return nil, err
-		}
-		for _, field := range strings.Fields(string(stat))[13:15] {
-			ticks, _ := strconv.ParseFloat(field, 64)
-			values[role] += ticks / 100
-		}
-	}
-	for _, role := range roles[:2] {
-		text, err := get(r.monitors[role] + "/metrics")
-		if err != nil {
-			return nil, err
-		}
-		for line := range strings.Lines(string(text)) {
-			name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-			values[name], _ = strconv.ParseFloat(value, 64)
-		}
-	}
-	return values, nil
-}
-
-// profile begins a profile of each role, if those are wanted.
-func (r *rig) profile(phase string) (wait func()) {
-	var all sync.WaitGroup
-	for role, url := range r.monitors {
-		if *profiles == "" {
-			break
-		}
-		all.Go(func() {
-			data, err := get(url + "/debug/pprof/profile?seconds=5")
-			if err = cmp.Or(err, os.WriteFile(filepath.Join(*profiles, role+"-"+phase), data, 0o600)); err != nil {
-				fmt.Fprintln(os.Stderr, "scale:", err)
-			}
-		})
-	}
-	return all.Wait
 }

@@ -105,6 +105,15 @@ func countBelow(root string, dirs bool) (n int64) {
 	return n
 }
 
+// roles returns the id of each of the cluster's own processes.
+func roles(c *clustertest.Cluster) map[string]int {
+	pids := map[string]int{"gateway": c.PID("gateway"), "janitor": c.PID("janitor")}
+	for _, host := range []string{"host0", "host1"} {
+		pids[host+" warden"], pids[host+" daemon"], pids[host+" lazyfs"] = c.PID(host), c.Part(host, "daemon"), c.Part(host, "lazyfs")
+	}
+	return pids
+}
+
 func (g gauges) addKernel(c *clustertest.Cluster) {
 	g["processes"] = int64(len(c.Processes()))
 	for _, file := range must(filepath.Glob("/sys/block/loop*/loop/backing_file")) {
@@ -112,10 +121,8 @@ func (g gauges) addKernel(c *clustertest.Cluster) {
 			g["loop devices"]++
 		}
 	}
-	pids := map[string]int{"gateway": c.PID("gateway"), "janitor": c.PID("janitor")}
 	for _, host := range []string{"host0", "host1"} {
 		daemon := c.Part(host, "daemon")
-		pids[host+" warden"], pids[host+" daemon"], pids[host+" lazyfs"] = c.PID(host), daemon, c.Part(host, "lazyfs")
 		g["mounts"] += int64(strings.Count(read("/proc/%d/mountinfo", daemon), "\n"))
 		g["scratch files"] += countBelow(filepath.Join(c.Dir, "hosts", host, "scratch"), false)
 		g["scratch files"] += countBelow(filepath.Join(c.Dir, "hosts", host, "run"), false)
@@ -130,7 +137,7 @@ func (g gauges) addKernel(c *clustertest.Cluster) {
 			g["cgroups that differ in "+hierarchy] += max(count-groups["memory"], groups["memory"]-count)
 		}
 	}
-	for name, pid := range pids {
+	for name, pid := range roles(c) {
 		g[name+" descriptors"] = int64(len(must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)))))
 	}
 }
@@ -159,11 +166,15 @@ func (g gauges) addRoles(c *clustertest.Cluster) {
 	}
 }
 
-func (g gauges) addLedger(t *testing.T, c *clustertest.Cluster) {
+func dialEtcd(c *clustertest.Cluster) *clientv3.Client {
 	args := strings.Split(read("/proc/%d/cmdline", c.PID("janitor")), "\x00")
-	etcd := must(clientv3.New(clientv3.Config{
+	return must(clientv3.New(clientv3.Config{
 		Endpoints: []string{args[slices.Index(args, "--etcd")+1]}, TLS: must(wire.Load(filepath.Join(c.Dir, "keys"))).ToEtcd(),
 	}))
+}
+
+func (g gauges) addLedger(t *testing.T, c *clustertest.Cluster) {
+	etcd := dialEtcd(c)
 	defer etcd.Close()
 	for _, pair := range must(etcd.Get(t.Context(), "fy/", clientv3.WithPrefix(), clientv3.WithKeysOnly())).Kvs {
 		// The cluster's few single keys appear when they are first needed.

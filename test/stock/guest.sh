@@ -7,7 +7,7 @@
 #   guest.sh DIR run COMMAND       runs a command there as root
 #   guest.sh DIR down
 #
-# CPU (QEMU's name of a model), CPUS and MEMORY change the machine. MORE_PACKAGES, a list with commas, makes another image.
+# CPU (QEMU's name of a model), CPUS, MEMORY and BOOT (kernel parameters) change the machine. MORE_PACKAGES, a list with commas, makes another image.
 set -euo pipefail
 
 suite=trixie
@@ -73,7 +73,7 @@ up() {
 	# There is nothing for mitigations to protect, and they make emulation much slower.
 	TMPDIR=$dir qemu -accel tcg,thread=multi -machine q35 -cpu "${CPU:-EPYC-Milan}" -smp "${CPUS:-4}" -m "${MEMORY:-6G}" \
 		-kernel "$image/boot/vmlinuz-$release" -initrd "$image/boot/initrd.img-$release" \
-		-append "root=/dev/vda rw console=ttyS0 quiet tsc=reliable mitigations=off panic=-1 oops=panic" -no-reboot \
+		-append "root=/dev/vda rw console=ttyS0 quiet tsc=reliable mitigations=off panic=-1 oops=panic ${BOOT-}" -no-reboot \
 		-drive "file=$image/root.img,format=raw,snapshot=on,if=virtio,discard=unmap" -device virtio-rng-pci \
 		-netdev "user,id=net,restrict=on,hostfwd=tcp:127.0.0.1:$port-:22" -device virtio-net-pci,netdev=net,romfile= \
 		-display none -vga none -serial "file:$dir/console.log" -pidfile "$dir/pid" -daemonize 2>"$dir/qemu.log" || { cat "$dir/qemu.log" >&2 && exit 1; }

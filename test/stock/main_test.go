@@ -12,8 +12,10 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,6 +54,9 @@ func TestMain(m *testing.M) {
 	if os.Args[0] == "/fill" {
 		fill()
 	}
+	if os.Args[0] == "debug" {
+		debug()
+	}
 	if name, _ := os.Hostname(); name != "guest" {
 		log.Fatal("these tests run only in the guest; use `make stock`")
 	}
@@ -72,6 +77,18 @@ func fill() {
 	fmt.Println("filled")
 	_, _ = os.Stdin.Read(make([]byte, 1))
 	os.Exit(0)
+}
+
+// debug runs in sandboxes, as `exec -a debug /fill PROGRAM...`. It traces that program from its start to its end.
+func debug() {
+	runtime.LockOSThread()
+	pid, err := syscall.ForkExec(os.Args[1], os.Args[1:], &syscall.ProcAttr{Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Ptrace: true}})
+	for status := unix.WaitStatus(0); err == nil; err = unix.PtraceCont(pid, 0) {
+		if _, err := unix.Wait4(pid, &status, 0, nil); err != nil || !status.Stopped() {
+			os.Exit(status.ExitStatus())
+		}
+	}
+	log.Fatal(err)
 }
 
 func start() error {
@@ -112,7 +129,7 @@ func awaitHost(ctx context.Context, old string) (*api.HostStatus, error) {
 
 // smallImage has a few of the guest's own programs, and this one. The base image would take minutes to import.
 func smallImage() (*bytes.Buffer, error) {
-	list, err := shell(`programs=$(echo /usr/bin/{bash,cat,getconf,head,nproc,sleep,tail,timeout})
+	list, err := shell(`programs=$(echo /usr/bin/{bash,cat,getconf,head,nproc,sleep,stat,tail,timeout})
 		echo $programs; ldd $programs | grep -o '/lib[^ ]*' | sort -u`)
 	if err != nil {
 		return nil, err

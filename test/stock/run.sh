@@ -10,10 +10,12 @@ guest=test/stock/guest.sh
 work=$(mktemp -d /var/tmp/forkyard-stock-XXXXXX)
 trap 'for dir in "$work"/guest-*/; do $guest "$dir" down; done; rm -rf "$work"' EXIT
 
-packages=(internal/sandbox/cgroup internal/host/warden internal/sandbox/pager)
+packages=(internal/sandbox/cgroup internal/host/warden internal/sandbox/pager internal/sandbox/process)
+declare -A only=([internal/sandbox/process]=CannotBeRead)
 timeout=12m
 if [[ ${1-} == all ]]; then
 	packages=(internal/host/warden internal/sandbox/...)
+	only=()
 	timeout=40m
 	export MORE_PACKAGES=gdb,nodejs,default-jdk-headless
 fi
@@ -42,7 +44,7 @@ try() {
 	$guest "$dir" run 'dpkg -i payload/*.deb >/dev/null' || return
 	while read -r package; do
 		local began=$SECONDS
-		if timeout 45m $guest "$dir" run "cd payload/$package && FORKYARD_CACHE=/root/payload FORKYARD_EMULATED=1 ./test -test.v -test.timeout $timeout" >"$dir/test.log" 2>&1; then
+		if timeout 45m $guest "$dir" run "cd payload/$package && FORKYARD_CACHE=/root/payload FORKYARD_EMULATED=1 ./test -test.v -test.run=${only[$package]-.} -test.timeout $timeout" >"$dir/test.log" 2>&1; then
 			printf 'ok  \t%s\t%ds\t%d tests on %s\n' "$package" $((SECONDS - began)) "$(grep -c -e '--- PASS' "$dir/test.log")" "$1"
 		else
 			grep -v -e '^=== ' -e '--- PASS' "$dir/test.log" | tail -200

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 )
 
 // The tests run in this order, on one host. It starts under a limit of 1,100 MiB, and is told nothing of that.
@@ -97,6 +98,13 @@ func TestLifeCycle(t *testing.T) {
 	restartHost(t, "[[ ! -e "+hostGroup+" ]]")
 	equal(t, sh(t, children[0], ask), "4 changed 3 200")
 	equal(t, sh(t, children[2], ask), "2 hello 3 200")
+}
+
+// Debian's newest kernel lets only a tracer write a program's code (STK-1).
+func TestProgramsGetStubsAsTheyStart(t *testing.T) {
+	box, constant := create(t, nil), strconv.Itoa(stubs.ConstantDevice)
+	equal(t, sh(t, box, "stat -c %d /fill"), constant)
+	equal(t, sh(t, box, "(exec -a debug /fill /usr/bin/stat -c %d /fill)"), constant)
 }
 
 func TestASandboxMeetsItsOwnLimits(t *testing.T) {

@@ -43,7 +43,7 @@ func (j *Job) series(name string, n int, task, ready func(i int) int) []Group {
 
 // Plans works out the group's rollouts.
 func (g Group) Plans() []*Plan {
-	defer g.Task.Hold()()
+	defer g.Task.Retain()()
 	plans := make([]*Plan, Width)
 	for i := range plans {
 		r := g.Task.Rollout(g.series, g.Number*Width+i)
@@ -54,8 +54,8 @@ func (g Group) Plans() []*Plan {
 	return plans
 }
 
-// Hold keeps the task's contents in memory until release is called, which makes grading siblings cheap.
-func (t *Task) Hold() (release func()) {
+// Retain keeps the task's contents in memory until release is called, which makes grading siblings cheap.
+func (t *Task) Retain() (release func()) {
 	contents := t.contents()
 	return func() { runtime.KeepAlive(contents) }
 }

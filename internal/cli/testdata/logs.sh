@@ -30,4 +30,5 @@ is "$(forkyard logs "$box" -n 1)" "*exit 40 after*"
 
 fails 6 "network is closed" forkyard exec "$box" -- 'curl -sS http://example.invalid'
 forkyard rm "$box" "$child" "$snap"
-fails 1 "there is no" forkyard logs "$box"
+is "$(forkyard logs "$box" -n 1)" "*exit 6 after*"
+fails 1 "there is no" forkyard logs "$snap"

@@ -97,7 +97,10 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 		asking, cancel := context.WithDeadline(guarded, abortAt)
 		defer cancel()
 		if excuse := ask(asking, f); excuse != "" {
-			<-asking.Done()
+			// The caller's clock began before ours. So only a command that may yet finish is left until the last moment.
+			if g.excuseIfHeld(asking, f) == "" {
+				<-asking.Done()
+			}
 			abort(api.Errorf(api.Interrupted, "the command was interrupted: its time is nearly up, but %s", excuse))
 		}
 	})

@@ -189,6 +189,9 @@ func (g *guest) directory(ctx context.Context, name string) (string, error) {
 	return path.Clean(dir), nil
 }
 
+// notOnDisk are the directories that only a command can list.
+var notOnDisk = []string{"/dev", "/proc", "/sys"}
+
 // walk appends what is in dir, to the given depth and parents first, naming each by its path below root.
 func (g *guest) walk(ctx context.Context, found []*api.FileInfo, root, dir string, depth int) ([]*api.FileInfo, error) {
 	infos, err := g.box.ListDir(ctx, path.Join(root, dir))
@@ -210,7 +213,7 @@ func (g *guest) walk(ctx context.Context, found []*api.FileInfo, root, dir strin
 	for i := 0; i < len(infos) && err == nil; i++ {
 		info := infos[i]
 		info.Name = path.Join(dir, info.Name)
-		if found = append(found, info); isDir(info) && depth > 1 {
+		if found = append(found, info); isDir(info) && depth > 1 && !slices.Contains(notOnDisk, path.Join(root, info.Name)) {
 			found, err = g.walk(ctx, found, root, info.Name, depth-1)
 		}
 	}

@@ -53,7 +53,7 @@ func builderOf(template string) Framework {
 
 func (h *Handler) risks(f Framework) bool { return slices.Contains(h.options.Risked, f) }
 
-// refusals say why, and what to use instead. verifiers has nothing else to use, so only a rollout that a pause holds up is ended.
+// refusals say why, and what to use instead. verifiers before 0.5 has nothing else to use, so only a rollout that a pause holds up is ended.
 var refusals = map[Framework]string{
 	Harbor: "Harbor's E2B provider drops a task's other containers and scores some faults of the cluster, so its rewards can be wrong. " +
 		"Use `-e forkyard.harbor:ForkyardEnvironment` (docs/harbor.md)",

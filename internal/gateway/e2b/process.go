@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -82,6 +84,11 @@ func sendExit(e *events, exit *api.Exit) error {
 	return e.send(processEvent("end", end))
 }
 
+// ownEnv is set for each command, as a fork has another id.
+func (g *guest) ownEnv() map[string]string {
+	return map[string]string{"E2B_SANDBOX": "true", "E2B_SANDBOX_ID": g.box.ID}
+}
+
 func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) error {
 	key, f := client.NewKey(), &following{arrived: time.Now()}
 	f.command.Store(&key)
@@ -91,9 +98,11 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 	if err != nil {
 		return notTimeout(guarded, err)
 	}
+	env := g.ownEnv()
+	maps.Copy(env, req.Process.Envs)
 	exec := &api.ExecRequest{
 		Target: &api.Target{Key: key},
-		Argv:   append([]string{req.Process.Cmd}, req.Process.Args...), Env: req.Process.Envs, Workdir: who.resolve(req.Process.Cwd),
+		Argv:   append([]string{req.Process.Cmd}, req.Process.Args...), Env: env, Workdir: who.resolve(req.Process.Cwd),
 		User: who.user, Tag: req.Tag, Pty: req.Pty.window(), KeepStdin: req.Pty != nil || req.Stdin == nil || *req.Stdin,
 		KeepPath: true,
 	}
@@ -106,12 +115,12 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 	return sendEnd(guarded, e, out, result, err)
 }
 
-// connectProcess sends the output from now on.
+// connectProcess sends the output from now on. Of a process that has ended it sends only how.
 func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *events) error {
 	f := &following{arrived: time.Now(), joins: true}
 	guarded, cancel := g.guardDeadline(ctx, f)
 	defer cancel()
-	command, err := g.command(guarded, req)
+	command, err := g.findCommand(guarded, req, g.framework == "") // a framework would score it with no output
 	if err != nil {
 		return notTimeout(guarded, err)
 	}
@@ -152,11 +161,18 @@ func (g *guest) commands(ctx context.Context) ([]*api.CommandInfo, error) {
 }
 
 func (g *guest) command(ctx context.Context, req *processRequest) (*api.CommandInfo, error) {
-	commands, err := g.commands(ctx)
+	return g.findCommand(ctx, req, false)
+}
+
+func (g *guest) findCommand(ctx context.Context, req *processRequest, orEnded bool) (*api.CommandInfo, error) {
+	res, err := client.Call(ctx, g.yard, g.yard.Guest.ListCommands, g.box.Target())
 	if err != nil {
 		return nil, err
 	}
-	for _, command := range commands {
+	if !orEnded {
+		res.Ended = nil
+	}
+	for _, command := range slices.Concat(res.Commands, res.Ended) {
 		if command.Pid == req.Process.Pid || req.Process.Tag != "" && command.Tag == req.Process.Tag {
 			return command, nil
 		}
@@ -168,6 +184,7 @@ func (g *guest) listProcesses(ctx context.Context, _ *struct{}) (object, error) 
 	commands, err := g.commands(ctx)
 	processes := []object{}
 	for _, command := range commands {
+		maps.DeleteFunc(command.Env, func(name, _ string) bool { return g.ownEnv()[name] != "" })
 		config := object{"envs": command.Env, "cwd": command.Workdir}
 		if len(command.Argv) > 0 {
 			config["cmd"], config["args"] = command.Argv[0], command.Argv[1:]

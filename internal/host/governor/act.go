@@ -27,6 +27,7 @@ const (
 // carryOut starts a plan's actions, and waits for none.
 func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 	l.runtime.LimitMemory(plan.Capacity)
+	l.runtime.RationReturns(plan.Returns)
 	l.runtime.SlowFloods(plan.Shared)
 	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
 		go func() {
@@ -54,7 +55,7 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 			m.setHold(nil)
 		case policy.SetPriority:
 			countAction(action, outcomeDone)
-			m.SetPriority(priorities[action.Priority])
+			m.Resources.SetPriority(priorities[action.Priority])
 		default:
 			m.acting.Store(int32(action.Verb))
 			go l.act(m, action)
@@ -126,11 +127,11 @@ func (g *Governor) act(m *member, action policy.Action) {
 func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (done bool, err error) {
 	switch action.Verb {
 	case policy.DropCache:
-		m.DropCache(ctx)
+		m.Disks.DropCache(ctx)
 	case policy.WriteBack:
-		m.WriteBack()
+		m.Disks.WriteBack()
 	case policy.DropNames:
-		m.DropNames()
+		m.Disks.DropNames()
 	case policy.Offload:
 		return m.offload(ctx)
 	case policy.ParkIdle:
@@ -150,7 +151,7 @@ func (g *Governor) do(ctx context.Context, m *member, action policy.Action) (don
 
 // parkBusy also notes a refusal. Whoever stood still meanwhile did so for that, whatever its own growth (rule 13).
 func (g *Governor) parkBusy(m *member) error {
-	blamed, frozen := m.CauseOf(sandbox.MemoryShortage) == stall.Growth, g.runtime.Frozen()
+	blamed, frozen := m.Resources.CauseOf(sandbox.MemoryShortage) == stall.Growth, g.runtime.Frozen()
 	err := m.Park(g.life)
 	refused := api.KindOf(err) == api.Uncapturable
 	if !m.uncapturable.Swap(refused) {
@@ -196,7 +197,7 @@ func (m *member) ending() *api.Failure {
 
 func (m *member) offload(ctx context.Context) (tried bool, err error) {
 	if tried, err = m.Offload(ctx); tried {
-		m.kept.Store(m.WrittenBytes())
+		m.kept.Store(m.Resources.WrittenBytes())
 	}
 	return tried, err
 }
@@ -284,9 +285,9 @@ func (m *member) setHold(h *hold) {
 		// Writes from outside wait at once. Then it is frozen, so that whoever is told of a hold finds it in force.
 		since := time.Now()
 		m.held.Store(want)
-		m.Hold(want != nil)
+		m.Resources.Hold(want != nil)
 		if want != nil {
-			cause := m.CauseOf(sandbox.StorageShortage)
+			cause := m.Resources.CauseOf(sandbox.StorageShortage)
 			if want.selfInflicted {
 				cause = stall.Own
 			}

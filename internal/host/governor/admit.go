@@ -170,7 +170,7 @@ func (g *Governor) AdmitWake(ctx context.Context, s *sandbox.Sandbox) (done func
 	w := g.ask(policy.Request{Kind: policy.Wake, Sandbox: g.member(s).id, Bytes: s.WakeBytes()})
 	if !isClosed(w.granted) {
 		// A sandbox that is parked while busy asks to wake at once, so this covers its commands' whole wait (rule 9).
-		cause := s.CauseOf(sandbox.MemoryShortage)
+		cause := s.Resources.CauseOf(sandbox.MemoryShortage)
 		if w.Bytes > g.limits.Memory.Ceiling/2 {
 			cause = stall.Own
 		} else if g.anyUncapturable() { // or else it would have had its turn

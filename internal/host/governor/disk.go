@@ -51,13 +51,13 @@ func (d *diskAccount) measure(memory uint64) {
 	var owed, dirty, largest uint64
 	members := g.list()
 	for _, m := range members {
-		f := m.Footprint()
+		f := m.Disks.Footprint()
 		owed += f.Owed
 		dirty += f.Dirty
 		largest = max(largest, f.Used+m.OffloadedBytes())
-		m.local.Store(f.Taken + f.Owed + m.ScratchBytes())
+		m.local.Store(f.Taken + f.Owed + m.Scratch.Bytes())
 		if m.files.Swap(f.Used) != f.Used || f.Owed > 0 {
-			m.PaceDisk()
+			m.Disks.Pace()
 		}
 	}
 	var fs unix.Statfs_t

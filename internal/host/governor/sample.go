@@ -63,6 +63,8 @@ type member struct {
 	// The rest belongs to the loop.
 	sampled    policy.Sandbox
 	measuredAt time.Time
+	// lastRan is as its Activity has it, and cpuRan what that was when its CPU time was last read.
+	lastRan, cpuRan time.Time
 }
 
 func readLimits(config Config) policy.Sample {
@@ -117,7 +119,7 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 		if measure {
 			m.measureMemory()
 		}
-		if cpuIsDue || measure && m.sampled.InCall {
+		if cpuIsDue && m.lastRan.After(m.cpuRan) || (cpuIsDue || measure) && m.sampled.InCall {
 			m.measureCPU()
 		}
 		byID[m.id] = m
@@ -190,6 +192,7 @@ func (l *loop) sampleActivity(m *member) {
 		m.kept.Store(0)
 		m.changed.Store(true)
 	}
+	m.lastRan = activity.LastRan
 	s.ID = m.id
 	s.Parked = activity.Parked
 	s.ResidentSince = since
@@ -200,9 +203,9 @@ func (l *loop) sampleActivity(m *member) {
 	s.Offloaded = m.OffloadedBytes()
 	s.Files = m.files.Load()
 	s.Local = m.local.Load()
-	s.WantsCompaction = m.WantsCompaction()
+	s.WantsCompaction = m.Scratch.WantsCompaction()
 	s.Uncapturable = m.uncapturable.Load() && !activity.Parked
-	s.Weight = m.CPUWeight()
+	s.Weight = m.Resources.CPUWeight()
 	s.Priority = policy.Priority(slices.Index(priorities[:], activity.Priority))
 	s.Held = policy.NoReason
 	if h := m.wantsHold.Load(); h != nil {
@@ -215,17 +218,18 @@ var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Backgroun
 func (m *member) measureMemory() {
 	m.changed.Store(false)
 	m.measuredAt = time.Now()
-	memory := m.Memory()
+	memory := m.Resources.Memory()
 	m.sampled.Private = memory.Private
 	m.sampled.Cached = memory.Total - memory.Private
 	m.sampled.Offloadable = less(memory.Private, memory.Kernel+m.kept.Load())
 }
 
 func (m *member) measureCPU() {
+	m.cpuRan = m.lastRan
 	// It reads as less for a moment while a sandbox is being parked.
-	if now := m.CPUTime(); now > m.sampled.CPU {
+	if now := m.Resources.CPUTime(); now > m.sampled.CPU {
 		m.sampled.CPU = now
-		m.sampled.RefusedForks, m.sampled.ManyThreads = m.RefusedForks()
+		m.sampled.RefusedForks, m.sampled.ManyThreads = m.Resources.RefusedForks()
 	}
 }
 

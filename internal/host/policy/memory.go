@@ -14,7 +14,7 @@ type memoryState struct {
 	// capacity is what pinned memory is a share of.
 	capacity uint64
 	// usedUntil is when used memory stops counting as above each mark.
-	usedUntil [markCount]time.Duration
+	usedUntil [watermarkCount]time.Duration
 	// busyUntil is a Window after there were last as many calls as cores.
 	busyUntil time.Duration
 	// stall is the share of recent time for which sandboxes stood still.
@@ -38,7 +38,7 @@ type memoryState struct {
 
 func (p *Policy) readMemory(previous Sample) {
 	now, m, state := p.sample.Now, p.sample.Memory, &p.memory
-	for mark := range markCount {
+	for mark := range watermarkCount {
 		if m.Used > p.ofLimit(mark) {
 			state.usedUntil[mark] = now + p.settings.Window
 		}
@@ -73,7 +73,7 @@ func (p *Policy) readMemory(previous Sample) {
 
 	// The reserve gives way to one large sandbox, which could otherwise never reach its own limit.
 	reserve := min(p.settings.PauseReserve, m.Limit/8)
-	forLargest := uint64(float64(largest) / p.settings.Marks[High])
+	forLargest := uint64(float64(largest) / p.settings.Watermarks[High])
 	state.capacity = min(m.Ceiling, max(less(m.Limit, m.Services+reserve), m.Ceiling/2, forLargest))
 	if m.Private > p.ofCapacity(Critical) {
 		state.overfullUntil = now + p.settings.OverfullFor
@@ -90,16 +90,16 @@ func (p *Policy) hysteresis() uint64 {
 	return uint64(p.settings.Hysteresis * float64(p.memory.capacity))
 }
 
-func (p *Policy) ofLimit(mark Mark) uint64 {
-	return uint64(p.settings.Marks[mark] * float64(p.sample.Memory.Limit))
+func (p *Policy) ofLimit(mark Watermark) uint64 {
+	return uint64(p.settings.Watermarks[mark] * float64(p.sample.Memory.Limit))
 }
 
-func (p *Policy) ofCapacity(mark Mark) uint64 {
-	return uint64(p.settings.Marks[mark] * float64(p.memory.capacity))
+func (p *Policy) ofCapacity(mark Watermark) uint64 {
+	return uint64(p.settings.Watermarks[mark] * float64(p.memory.capacity))
 }
 
 // usedLately is true for a while after used memory was above a mark, since freeing some does not end the shortage.
-func (p *Policy) usedLately(mark Mark) bool { return p.sample.Now < p.memory.usedUntil[mark] }
+func (p *Policy) usedLately(mark Watermark) bool { return p.sample.Now < p.memory.usedUntil[mark] }
 
 func (p *Policy) activeWithin() time.Duration { return 2 * p.queue.longIdle }
 
@@ -156,7 +156,7 @@ func (p *Policy) pauses() int {
 func (p *Policy) reclaim() (actions []Action) {
 	for _, rung := range []struct {
 		verb  Verb
-		above Mark
+		above Watermark
 	}{{DropUnused, High}, {DropIdleFamily, Critical}, {DropFiles, Critical}} {
 		if target := p.ofLimit(rung.above); p.sample.Memory.Used > target {
 			actions = append(actions, Action{Verb: rung.verb, Why: UsedMemory, Bytes: target})
@@ -303,7 +303,7 @@ func (st *step) offload() {
 	written := st.candidates(func(s *Sandbox) bool {
 		declined := st.doneSinceCall(s, Offload) && st.triedLately(s, Offload)
 		worthIt := s.Offloadable > least
-		return !s.Parked && st.betweenCalls(s) && worthIt && !declined
+		return !s.Parked && (st.betweenCalls(s) || !s.InCall && st.nearLimit()) && worthIt && !declined
 	})
 	slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(b.Offloadable, a.Offloadable) })
 	for _, s := range written {
@@ -337,7 +337,7 @@ func (st *step) dropCaches() {
 			st.start(s, WriteBack, UsedMemory)
 		case !st.doneSinceCall(s, DropCache):
 			st.start(s, DropCache, UsedMemory)
-		case st.short() && st.idleFor(s) > st.queue.longIdle && !st.doneSinceCall(s, DropNames):
+		case st.namesAreWorthDropping(s) && !st.doneSinceCall(s, DropNames):
 			st.start(s, DropNames, UsedMemory)
 		}
 	}

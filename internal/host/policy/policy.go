@@ -17,7 +17,7 @@
 //	High       drop unattached files       drop cached file names     refuse forks; move to storage if the disk is spent
 //	Critical   drop files, idle families   park the long idle;        park busy sandboxes; commands and wakes take turns
 //	                                       refuse new groups
-//	Emergency  limit commands even while cores are idle
+//	Emergency  limit commands even while cores are idle; offloaded pages wait to come back
 //
 // Invariants:
 //   - A sandbox has at most one slow action under way, and what that will free is not asked for a second time.
@@ -98,6 +98,8 @@ type Plan struct {
 
 	// Capacity is the private memory at which sandboxes must be frozen, to leave a pause what it needs.
 	Capacity uint64
+	// Returns is how much offloaded memory may begin to come back before the next Step.
+	Returns uint64
 	// Pauses is how many sandboxes there is memory to capture for a pause at once.
 	Pauses int
 	// Shared says that several sandboxes have lately been called, so that one's flood of output could delay another.
@@ -145,11 +147,12 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.plan.Granted = p.grant(sample.Now)
 	step.plan.Reclaim = p.reclaim()
 	step.plan.Capacity = p.memory.capacity
+	step.plan.Returns = step.returns()
 	step.plan.Pauses = p.pauses()
 	step.plan.Shared = p.shared()
 	step.plan.Readings = p.readings()
 	step.plan.Watch = Watch{
-		Memory:       p.usedLately(Low) || p.overfull() || p.readings().Pinned > p.settings.Marks[Low]/2 || len(p.queue.waiting) > 0,
+		Memory:       p.usedLately(Low) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[Low]/2 || len(p.queue.waiting) > 0,
 		Growth:       p.roomIsShort(),
 		ActiveWithin: p.activeWithin(),
 	}

@@ -2,22 +2,22 @@ package policy
 
 import "time"
 
-// A Mark is a point on the scale of memory. The package comment says what happens above each.
-type Mark int
+// A Watermark is a point on the scale of memory. The package comment says what happens above each.
+type Watermark int
 
 // The marks, in rising order.
 const (
-	Low Mark = iota
+	Low Watermark = iota
 	High
 	Critical
 	Emergency
-	markCount
+	watermarkCount
 )
 
 // Settings are all the numbers that decisions depend on. Sizes are in bytes.
 type Settings struct {
-	// Marks are shares of the memory that is available.
-	Marks [markCount]float64
+	// Watermarks are shares of the memory that is available.
+	Watermarks [watermarkCount]float64
 	// Hysteresis is how far below a mark parking goes on, so that it does not start again at once.
 	Hysteresis float64
 	// Window is how long evidence of pressure counts: a mark that was passed, a queue, a stall.
@@ -85,7 +85,7 @@ type Settings struct {
 // Defaults returns the settings that hosts use. journal/policy.md says where they come from.
 func Defaults() Settings {
 	return Settings{
-		Marks:        [markCount]float64{Low: 0.60, High: 0.75, Critical: 0.88, Emergency: 0.95},
+		Watermarks:   [watermarkCount]float64{Low: 0.60, High: 0.75, Critical: 0.88, Emergency: 0.95},
 		Hysteresis:   0.05,
 		Window:       5 * time.Second,
 		MaxStall:     0.25,

@@ -11,6 +11,7 @@ package save
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -18,7 +19,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-const spareUploads = 4
+const spareUploads = 5
 
 // Ledger opens and closes the uploads of one incarnation.
 type Ledger interface {
@@ -51,11 +52,19 @@ type Pipeline struct {
 
 // New returns a pipeline.
 func New(config Config) *Pipeline {
-	return &Pipeline{config: config, spare: make(chan pack.UploadID, spareUploads)}
+	return &Pipeline{config: config, spare: make(chan pack.UploadID)}
 }
 
 // OpenSpares keeps some uploads open until ctx ends.
 func (p *Pipeline) OpenSpares(ctx context.Context) {
+	var all sync.WaitGroup
+	for range spareUploads {
+		all.Go(func() { p.keepSpare(ctx) })
+	}
+	all.Wait()
+}
+
+func (p *Pipeline) keepSpare(ctx context.Context) {
 	for ctx.Err() == nil {
 		spare, retry := p.spare, (<-chan time.Time)(nil)
 		id, err := p.config.Ledger.OpenUpload(ctx)

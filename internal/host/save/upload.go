@@ -82,6 +82,9 @@ func (u *Upload) ID() pack.UploadID { return u.attempt.id }
 // Bytes is the size of its packs so far.
 func (u *Upload) Bytes() int64 { return u.attempt.Bytes() }
 
+// IsQuick is as for a pack.Uploader.
+func (u *Upload) IsQuick() bool { return u.attempt.IsQuick() }
+
 // Cut starts to store all that has been added.
 func (u *Upload) Cut(ctx context.Context) error { return u.attempt.Cut(ctx) }
 

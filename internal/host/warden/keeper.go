@@ -18,7 +18,7 @@ import (
 // under it, or without one to let it go. A descriptor that comes with a note is a bequest, which goes to the next daemon.
 
 const (
-	// firstBequest is above every id of Hold.
+	// firstBequest is above every id of Retain.
 	firstBequest = 1 << 63
 	longestNote  = 4096
 )
@@ -43,8 +43,8 @@ func unixConn(file *os.File) (*net.UnixConn, error) {
 	return conn.(*net.UnixConn), nil
 }
 
-// Hold keeps fd's file open until Release, or until every sandbox is dead. A message on its way counts as holding it.
-func (k *Keeper) Hold(id uint64, fd int) error { return k.send(id, unix.UnixRights(fd)) }
+// Retain keeps fd's file open until Release, or until every sandbox is dead. A message on its way counts as holding it.
+func (k *Keeper) Retain(id uint64, fd int) error { return k.send(id, unix.UnixRights(fd)) }
 
 // Bequeath has fd's file handed to the next daemon, with note, unless revoke is called first.
 func (k *Keeper) Bequeath(fd int, note []byte) (revoke func(), err error) {
@@ -55,7 +55,7 @@ func (k *Keeper) Bequeath(fd int, note []byte) (revoke func(), err error) {
 	return func() { k.Release(id) }, k.send(id, unix.UnixRights(fd), note...)
 }
 
-// Release undoes Hold.
+// Release undoes Retain.
 func (k *Keeper) Release(id uint64) {
 	_ = k.send(id, nil) // fails only if the warden is gone, and we with it
 }

@@ -14,8 +14,10 @@ import (
 const (
 	// smallBody is about what any call costs.
 	smallBody = 64 << 10
-	// bodyGrace is for how long a body is kept beyond the bound.
-	bodyGrace = 100 * time.Millisecond
+	// bodyGrace is for how long a body is kept beyond the bound. A fast network brings hundreds of MiB in that time, so once
+	// such bodies come to a sandbox's share, the next have only shortGrace, which is enough for a call that does not wait.
+	bodyGrace  = 100 * time.Millisecond
+	shortGrace = time.Millisecond
 	// One sandbox's calls have at most one part in bodyShare of the bound.
 	bodyShare = 4
 )
@@ -36,7 +38,16 @@ func (t *Table) AwaitWith(ctx context.Context, body *[]byte, wait func() error) 
 		defer count(-size)
 	} else {
 		count(-size)
-		defer time.AfterFunc(bodyGrace, func() { settled.Do(func() { *body = nil }) }).Stop()
+		grace := bodyGrace
+		if t.host.excessBodies.Add(size)-size >= t.host.streamMemory/bodyShare {
+			grace = shortGrace
+		}
+		uncount := sync.OnceFunc(func() { t.host.excessBodies.Add(-size) })
+		defer uncount()
+		defer time.AfterFunc(grace, func() {
+			settled.Do(func() { *body = nil })
+			uncount()
+		}).Stop()
 	}
 	err := wait()
 	if err == nil {

@@ -11,7 +11,7 @@ import (
 
 // A sandbox that its host has put aside stands still, and its clocks with it. Its caller does not know that, and expects its jobs
 // to have got on. So their time is owed: the next call waits until they have had it, or have nothing left to do in it.
-// If too much is owed, that is a fault. See journal/bug-displaced-job.md.
+// If too much is owed, that is a fault. See journal/bugs/displaced-job.md.
 
 const stoodStill = "its host moved it to storage, where it stood still for too long to catch up"
 

@@ -59,6 +59,8 @@ type Sandbox interface {
 	Inherited() int64
 	// TakeDiskFailure reports whether the kernel has told a program of one since the last call.
 	TakeDiskFailure() bool
+	// TakeServiceHarm is service.Table.TakeHarm.
+	TakeServiceHarm() string
 	// LostMemory says why its processes are gone for good, if they are.
 	LostMemory() error
 	// LoseTo ends it after a panic.
@@ -90,8 +92,9 @@ type Host struct {
 	ceiling      *cgroup.Group
 	// results counts the commands that have ended and are remembered.
 	results atomic.Int64
-	// waitingBodies is for AwaitWith, in bytes.
+	// waitingBodies and excessBodies are for AwaitWith, in bytes.
 	waitingBodies atomic.Int64
+	excessBodies  atomic.Int64
 	slowFloods    atomic.Bool
 	// mostThreads is the limit on all sandboxes' threads, and crowdedAt when they were last seen near it.
 	mostThreads uint64

@@ -10,6 +10,8 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -66,7 +68,7 @@ func (t *Table) signal(ctx context.Context, r *Run, c *command, signal unix.Sign
 
 // killInside kills a command's process group or its whole session. Its first process then counts as ended, reaped or not.
 func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession bool) error {
-	defer r.Jail.Excuse()() // a frozen process does not die, and a frozen init does not say so
+	defer r.Jail.KeepThawed()() // a frozen process does not die, and a frozen init does not say so
 	t.mu.Lock()
 	ended, pid := c.Exit != nil, c.Info.Pid
 	c.lastCall = c.lastCall || c.Ending != nil // nobody wants to wait for its filter
@@ -87,7 +89,7 @@ func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession
 	for c.running() && t.waitLocked(patient) == nil {
 	}
 	if c.running() && t.Life.Err() == nil {
-		t.beginEndingLocked(c, unix.WaitStatus(unix.SIGKILL))
+		t.beginEndingLocked(c, unix.WaitStatus(unix.SIGKILL), jail.Usage{})
 	}
 	return nil
 }
@@ -139,13 +141,13 @@ func inputEvents(thread int, except uint64) int16 {
 		return 0
 	}
 	defer closeAll(fd)
-	return poll(uintptr(fd), unix.POLLIN)
+	return hostend.Poll(fd, unix.POLLIN)
 }
 
-func (t *Table) beginEndingLocked(c *command, status unix.WaitStatus) {
+func (t *Table) beginEndingLocked(c *command, status unix.WaitStatus, used jail.Usage) {
 	c.stopTimer()
 	c.EndedNs, c.lastHeard = t.now(), t.usedLocked(c)
-	c.Ending = &Ending{Status: uint32(status), UsedNs: int64(c.lastHeard)}
+	c.Ending = &Ending{Status: uint32(status), UsedNs: int64(c.lastHeard), CpuUs: uint64((used.CPU + c.earlierCPU).Microseconds()), PeakMemory: used.PeakMemory}
 	if !t.endIfOverLocked(c) {
 		t.watchEndingLocked(c)
 	}
@@ -172,14 +174,14 @@ func (o *output) spent() bool { return o.file == nil || o.atEOF }
 
 // checkDrained reports whether all has been read that o's pipe held when the command's first process ended.
 func (o *output) checkDrained() bool {
-	o.drained = o.drained || o.spent() || o.late > maxDrain || !o.reading && !ready(o.file, unix.POLLIN)
+	o.drained = o.drained || o.spent() || o.late > maxDrain || !o.reading && !hostend.Ready(o.file, unix.POLLIN)
 	return o.drained
 }
 
 // endIfOverLocked ends c if nothing more is to be waited for, not even for a while.
 func (t *Table) endIfOverLocked(c *command) bool {
 	out, errs := &c.outputs[0], &c.outputs[1]
-	if t.held {
+	if t.pipesStopped {
 		return false
 	}
 	drained := out.checkDrained()
@@ -219,7 +221,7 @@ func (t *Table) watchEndingLocked(c *command) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		watched := func() bool { return t.disconnects == jail && c.Ending != nil && t.Life.Err() == nil }
-		if watched() && !t.held && !t.endIfOverLocked(c) {
+		if watched() && !t.pipesStopped && !t.endIfOverLocked(c) {
 			t.judgeEndingLocked(c, watched)
 		}
 		if watched() {
@@ -237,7 +239,7 @@ func (t *Table) judgeEndingLocked(c *command, watched func() bool) {
 	}
 	stuck := quiet >= endingQuiet && (c.outputs[0].reading || c.outputs[1].reading)
 	busy, filtered := t.lookAtEndingLocked(c, stuck)
-	if !watched() || t.held {
+	if !watched() || t.pipesStopped {
 		return
 	}
 	if c.filtered && !filtered { // it has done, and what follows it gets the usual time
@@ -294,20 +296,22 @@ func (t *Table) loosenPipes(busyLocked func() bool) {
 
 // flowing reports whether c's pipes have bytes that have yet to be kept.
 func (c *command) flowing() bool {
-	return slices.ContainsFunc(c.outputs[:], func(o output) bool { return !o.spent() && (o.reading || ready(o.file, unix.POLLIN)) })
+	return slices.ContainsFunc(c.outputs[:], func(o output) bool { return !o.spent() && (o.reading || hostend.Ready(o.file, unix.POLLIN)) })
 }
 
 // endLocked gives an ending command its result. The table is not held.
 func (t *Table) endLocked(c *command) {
 	status := unix.WaitStatus(c.Ending.Status)
-	c.Ending = nil
 	c.Exit = &api.Exit{Code: int32(status.ExitStatus()), Timing: &api.Timing{RunUs: (c.EndedNs - c.StartedNs) / 1000}}
+	c.Exit.CpuUs, c.Exit.PeakMemory, c.Ending = c.Ending.CpuUs, c.Ending.PeakMemory, nil
+	c.outputs[0].release()
+	c.outputs[1].release()
 	if status.Signaled() {
 		c.Exit.Signal = int32(status.Signal())
 		c.Exit.Code = 128 + c.Exit.Signal
 	}
 	t.reviewForksLocked(c.StartedNs)
-	t.reviewDiskLocked()
+	t.reviewHarmLocked()
 	t.reviewAlarmsLocked(c)
 	c.Exit.Stalled = c.stalled()
 	if len(t.marks) > 0 {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 )
 
 const (
@@ -49,6 +50,9 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 		}
 		if c == nil || !c.Keyed {
 			return resultForgotten(id)
+		}
+		if err := c.checkRequest(req); err != nil {
+			return err
 		}
 		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, owner: true}
 		if req.Background {
@@ -111,17 +115,16 @@ func (t *Table) withCommand(ctx context.Context, id string, f func(context.Conte
 	})
 }
 
-func resize(terminal *os.File, size *api.Window) (err error) {
+func resize(terminal *os.File, size *api.Window) error {
 	window := unix.Winsize{Row: uint16(cmp.Or(size.GetRows(), 24)), Col: uint16(cmp.Or(size.GetCols(), 80))}
-	closed := control(terminal, func(fd uintptr) { err = unix.IoctlSetWinsize(int(fd), unix.TIOCSWINSZ, &window) })
-	return cmp.Or(closed, err)
+	return hostend.Try(terminal, func(fd int) error { return unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &window) })
 }
 
 // gathersLines is false for a terminal that passes each key on at once.
 func gathersLines(terminal *os.File) bool {
 	var modes *unix.Termios
 	if terminal != nil {
-		_ = control(terminal, func(fd uintptr) { modes, _ = unix.IoctlGetTermios(int(fd), unix.TCGETS) }) // a closed one gathers none
+		_ = hostend.Try(terminal, func(fd int) (err error) { modes, err = unix.IoctlGetTermios(fd, unix.TCGETS); return err }) // a closed one gathers none
 	}
 	return modes != nil && modes.Lflag&unix.ICANON != 0
 }

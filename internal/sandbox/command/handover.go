@@ -12,23 +12,24 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 )
 
 // This is how the command table takes part in a capture, and moves from one jail to the next.
 
-// Hold stops all new use of the pipes, until Release or Connect.
-func (t *Table) Hold() {
+// StopPipes stops all new use of the pipes, until StartPipes or Connect.
+func (t *Table) StopPipes() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held, t.stirred = true, t.transfers > 0
+	t.pipesStopped, t.stirred = true, t.transfers > 0
 }
 
-// Release undoes Hold.
-func (t *Table) Release() {
+// StartPipes undoes StopPipes.
+func (t *Table) StartPipes() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held = false
+	t.pipesStopped = false
 	t.settleLocked()
 	for _, c := range slices.Clone(t.list) { // an end tidies the list
 		if c.Ending != nil {
@@ -100,7 +101,7 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 	if err := t.awaitTransfersLocked(ctx); err != nil {
 		return nil, nil, err
 	}
-	t.reviewDiskLocked()
+	t.reviewHarmLocked()
 	saved = &CommandTable{
 		Owner: t.ID, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks), OwedNs: int64(t.debt.left(t.now())),
@@ -176,14 +177,14 @@ func (t *Table) Flowing() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.stirred || slices.ContainsFunc(t.list, func(c *command) bool {
-		return c.Ending != nil || c.feeding && ready(c.input, unix.POLLOUT) || ready(c.outputs[0].file, unix.POLLIN) || ready(c.outputs[1].file, unix.POLLIN)
+		return c.Ending != nil || c.feeding && hostend.Ready(c.input, unix.POLLOUT) || hostend.Ready(c.outputs[0].file, unix.POLLIN) || hostend.Ready(c.outputs[1].file, unix.POLLIN)
 	})
 }
 
 // Connect takes over the streams of a jail in which the commands were restored, and releases the table.
 func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	for id, f := range streams {
-		if streams[id], err = adopt(f); err != nil {
+		if streams[id], err = hostend.Adopt(f); err != nil {
 			for _, f := range streams {
 				closeFile(f)
 			}
@@ -193,7 +194,9 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	t.mu.Lock()
 	t.run, t.forks = r, t.host.countForks(r.Jail)
 	for _, c := range t.list {
-		c.oomKills = 0
+		if c.oomKills = 0; c.running() {
+			c.earlierCPU = r.Processes.CPUBeforeRestore(int32(c.Info.Pid))
+		}
 		if c.input = streams[c.Stdin.Stream]; c.input == nil {
 			t.closeInputLocked(c)
 		}
@@ -207,7 +210,7 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	}
 	t.tidyLocked()
 	t.mu.Unlock()
-	t.Release()
+	t.StartPipes()
 	return nil
 }
 
@@ -220,7 +223,7 @@ func (t *Table) Disconnect() {
 			c.EarlierOomKills = t.killsDuring(c)
 		}
 	}
-	t.run, t.held, t.deferred = nil, true, nil
+	t.run, t.pipesStopped, t.deferred = nil, true, nil
 	t.disconnects++
 	for _, c := range t.list {
 		if !c.Info.Pty {

@@ -126,6 +126,23 @@ func (t *Table) Log() (*api.CommandLog, error) {
 	return log, nil
 }
 
+// EncodedLog is Log as bytes, which is far cheaper.
+func (t *Table) EncodedLog() []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	rest := &api.CommandLog{Dropped: t.log.dropped}
+	for _, c := range t.list {
+		if c.Entry != nil {
+			rest.Entries = append(rest.Entries, c.logEntry())
+		}
+	}
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(slices.Clip(t.log.encoded), rest)
+	if err != nil {
+		return t.log.encoded
+	}
+	return encoded
+}
+
 // DecodeLog returns the latest commands of a saved table, which may be nil.
 func (saved *CommandTable) DecodeLog() (*api.CommandLog, error) {
 	ended := commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}

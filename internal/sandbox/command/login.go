@@ -3,7 +3,6 @@ package command
 import (
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // profilePaths are what /etc/profile puts in place of PATH: Debian's and Alpine's for root, and Debian's for others.
@@ -14,7 +13,7 @@ func keepingPath(argv []string, wanted string) []string {
 	if len(argv) != 4 || !slices.Equal(argv[:3], []string{"/bin/bash", "-l", "-c"}) || wanted == defaultPath {
 		return argv
 	}
-	quoted := "'" + strings.ReplaceAll(wanted, "'", `'\''`) + "'"
+	quoted := quote(wanted)
 	prefix := fmt.Sprintf("case $PATH in *%s*) ;; ", quoted)
 	for _, usual := range profilePaths {
 		prefix += fmt.Sprintf("*%[1]s*) PATH=${PATH%%%%%[1]s*}%[2]s${PATH#*%[1]s};; ", usual, quoted)

@@ -15,7 +15,7 @@ import (
 // Until then the first read, the first stat and the first listing of each path are interrupted too.
 //
 // A process could notice lost time if it had anything to do meanwhile: it was runnable, it waited for us, or a timer of
-// its fell due. Whatever holds a sandbox up looks for that in its own way. See journal/bug-background-time.md.
+// its fell due. Whatever holds a sandbox up looks for that in its own way. See journal/bugs/background-time.md.
 
 // mostMarks is how many are kept apart.
 const mostMarks = 32
@@ -95,6 +95,9 @@ func (t *Table) TellOfMarks(kind, path string, accepted bool) error {
 	call := hashKey(kind + " " + path)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if reason := t.Sandbox.TakeServiceHarm(); reason != "" {
+		t.harmLocked(reason)
+	}
 	toldNs, told := t.told[call]
 	for _, m := range t.marks {
 		if told && m.SinceNs <= toldNs {
@@ -115,13 +118,20 @@ func (c *command) hasTold(m *Mark) bool {
 	return told && (c.StartedNs >= m.SinceNs || c.Info.Pid == m.Session && c.EndedNs >= m.SinceNs)
 }
 
-// reviewDiskLocked comes before a command's result, or the table, leaves. It is Harm for a failure that the kernel has told a program.
-func (t *Table) reviewDiskLocked() {
-	const reason = "its host's disk failed a read or a write"
+// reviewHarmLocked comes before a command's result, or the table, leaves. It is Harm for a failure of ours that a program has met.
+func (t *Table) reviewHarmLocked() {
+	reason := t.Sandbox.TakeServiceHarm()
 	if t.Sandbox.TakeDiskFailure() {
-		t.Stalls.Interrupt(reason)
-		t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
+		reason = "its host's disk failed a read or a write"
 	}
+	if reason != "" {
+		t.harmLocked(reason)
+	}
+}
+
+func (t *Table) harmLocked(reason string) {
+	t.Stalls.Interrupt(reason)
+	t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
 }
 
 // RanSince reports whether a command has been running at any time since then.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
 )
 
@@ -86,4 +87,16 @@ func (t *Table) tidyLocked() {
 			t.tidyLocked()
 		})
 	}
+}
+
+// ListEnded returns the latest commands that have ended, latest first.
+func (t *Table) ListEnded() (ended []*api.CommandInfo) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range slices.Backward(t.list) {
+		if c.Exit != nil && len(ended) < keptResults {
+			ended = append(ended, c.Info) // it no longer changes
+		}
+	}
+	return ended
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
@@ -29,7 +30,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 		}
 		t.logFailedStart(entry, err)
 	}()
-	if err := t.checkRoom(); err != nil {
+	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep)); err != nil {
 		return err
 	}
 	t.Sandbox.ReviewStandstill()
@@ -49,8 +50,8 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	c := t.newCommand(&CommandState{
 		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
 		Entry: entry, Keyed: true, Background: req.Background, Followed: !req.Background, Awaited: true,
-		MaxOutput: cmp.Or(req.MaxOutput, defaultMaxOutput),
-		Stdout:    &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
+		MaxOutput: maxOutputOf(req), Keep: req.Keep, Request: requestHash(req),
+		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
 	t.mu.Lock()
 	c.oomKills, c.refusedForks = t.kills(), t.forks.refused
@@ -159,6 +160,10 @@ func (t *Table) programFor(req *api.ExecRequest) (jail.Command, error) {
 		program.Argv = keepingPath(req.Argv, env["PATH"])
 	}
 	switch {
+	case req.Shell != "" && req.Script == "":
+		return jail.Command{}, api.Errorf(api.Invalid, "a shell runs a script, and no argv")
+	case req.Shell != "":
+		program.Paths, program.Argv = shells, shellArguments(inShell(req, u.UID, t.Spec.Env))
 	case req.Script != "":
 		program.Paths, program.Argv = shells, shellArguments(req.Script)
 	case !strings.Contains(req.Argv[0], "/"):
@@ -205,7 +210,7 @@ func (c *command) openPipes(program *jail.Command) (theirs []int, err error) {
 			ends[0], ends[1] = ends[1], ends[0]
 		}
 		program.Files[i], theirs = ends[1], append(theirs, ends[1])
-		if *ours, err = hostEnd(ends[0]); err != nil {
+		if *ours, err = hostend.New(ends[0]); err != nil {
 			return theirs, err
 		}
 	}
@@ -220,7 +225,7 @@ func (c *command) openTerminal(ctx context.Context, j *jail.Jail, program *jail.
 		return nil, err
 	}
 	program.Files = [3]int{slave, slave, slave}
-	if c.input, err = hostEnd(master); err == nil {
+	if c.input, err = hostend.New(master); err == nil {
 		c.outputs[0].file = c.input
 		err = resize(c.input, size)
 	}

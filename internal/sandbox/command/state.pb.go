@@ -186,7 +186,10 @@ type CommandState struct {
 	// When a caller was last sent its end, if one was.
 	ToldNs int64 `protobuf:"varint,84,opt,name=told_ns,json=toldNs,proto3" json:"told_ns,omitempty"`
 	// While it runs: the beginning of its entry in the log, unless it is to have none.
-	Entry         *api.LogEntry `protobuf:"bytes,60,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *api.LogEntry `protobuf:"bytes,60,opt,name=entry,proto3" json:"entry,omitempty"`
+	Keep  *api.Keep     `protobuf:"bytes,150,opt,name=keep,proto3" json:"keep,omitempty"`
+	// With check_key: a hash of what was asked for.
+	Request       uint64 `protobuf:"fixed64,151,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,12 +364,29 @@ func (x *CommandState) GetEntry() *api.LogEntry {
 	return nil
 }
 
+func (x *CommandState) GetKeep() *api.Keep {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+func (x *CommandState) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As wait(2) gives it.
 	Status uint32 `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
 	// How much of its time the command had had by then.
-	UsedNs        int64 `protobuf:"varint,2,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
+	UsedNs int64 `protobuf:"varint,2,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
+	// As in its Exit. A build may drop these.
+	CpuUs         uint64 `protobuf:"varint,150,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	PeakMemory    uint64 `protobuf:"varint,151,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +435,20 @@ func (x *Ending) GetUsedNs() int64 {
 	return 0
 }
 
+func (x *Ending) GetCpuUs() uint64 {
+	if x != nil {
+		return x.CpuUs
+	}
+	return 0
+}
+
+func (x *Ending) GetPeakMemory() uint64 {
+	if x != nil {
+		return x.PeakMemory
+	}
+	return 0
+}
+
 type OutputState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names the pipe or terminal to package process; zero once it is closed.
@@ -425,7 +459,10 @@ type OutputState struct {
 	// How far any caller has been sent.
 	Sent uint64 `protobuf:"varint,4,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What came before this offset was dropped while nobody had asked for it, which is no fault.
-	Unwanted      uint64 `protobuf:"varint,25,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
+	Unwanted uint64 `protobuf:"varint,25,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
+	// With keep, until the command ends: how much has come after the head, and the last of that.
+	Withheld      uint64 `protobuf:"varint,150,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	WithheldTail  []byte `protobuf:"bytes,151,opt,name=withheld_tail,json=withheldTail,proto3" json:"withheld_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +530,20 @@ func (x *OutputState) GetUnwanted() uint64 {
 		return x.Unwanted
 	}
 	return 0
+}
+
+func (x *OutputState) GetWithheld() uint64 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
+}
+
+func (x *OutputState) GetWithheldTail() []byte {
+	if x != nil {
+		return x.WithheldTail
+	}
+	return nil
 }
 
 type InputState struct {
@@ -647,7 +698,7 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
-	"logDropped\"\x8c\x06\n" +
+	"logDropped\"\xcf\x06\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -674,16 +725,23 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\bfollowed\x18R \x01(\bR\bfollowed\x12\x18\n" +
 	"\aawaited\x18S \x01(\bR\aawaited\x12\x17\n" +
 	"\atold_ns\x18T \x01(\x03R\x06toldNs\x12+\n" +
-	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\"9\n" +
+	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\x12&\n" +
+	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x19\n" +
+	"\arequest\x18\x97\x01 \x01(\x06R\arequest\"s\n" +
 	"\x06Ending\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
-	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\"\x7f\n" +
+	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\x12\x16\n" +
+	"\x06cpu_us\x18\x96\x01 \x01(\x04R\x05cpuUs\x12 \n" +
+	"\vpeak_memory\x18\x97\x01 \x01(\x04R\n" +
+	"peakMemory\"\xc2\x01\n" +
 	"\vOutputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x1a\n" +
-	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\"s\n" +
+	"\bunwanted\x18\x19 \x01(\x04R\bunwanted\x12\x1b\n" +
+	"\bwithheld\x18\x96\x01 \x01(\x04R\bwithheld\x12$\n" +
+	"\rwithheld_tail\x18\x97\x01 \x01(\fR\fwithheldTail\"s\n" +
 	"\n" +
 	"InputState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x04R\x06stream\x12\x18\n" +
@@ -720,6 +778,7 @@ var file_internal_sandbox_command_state_proto_goTypes = []any{
 	(*api.Failure)(nil),     // 8: forkyard.v1.Failure
 	(*api.Stalled)(nil),     // 9: forkyard.v1.Stalled
 	(*api.LogEntry)(nil),    // 10: forkyard.v1.LogEntry
+	(*api.Keep)(nil),        // 11: forkyard.v1.Keep
 }
 var file_internal_sandbox_command_state_proto_depIdxs = []int32{
 	1,  // 0: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
@@ -733,11 +792,12 @@ var file_internal_sandbox_command_state_proto_depIdxs = []int32{
 	9,  // 8: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
 	2,  // 9: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
 	10, // 10: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 11: forkyard.sandbox.CommandState.keep:type_name -> forkyard.v1.Keep
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_command_state_proto_init() }

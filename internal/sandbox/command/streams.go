@@ -15,6 +15,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
@@ -125,8 +126,7 @@ func (t *Table) closeFileLocked(f *os.File) {
 // ended it reads on and discards, so that what was left running never blocks.
 func (t *Table) pump(c *command, o *output, file *os.File) {
 	defer panics.Recover(t.Sandbox.LoseTo)
-	raw, _ := file.SyscallConn() // fails only for a nil file
-	for raw.Read(func(fd uintptr) bool { return poll(fd, unix.POLLIN) != 0 }) == nil {
+	for hostend.Await(file, unix.POLLIN) != 0 {
 		more, flooding := t.read(c, o, file)
 		if !more {
 			return
@@ -141,7 +141,7 @@ func (t *Table) pump(c *command, o *output, file *os.File) {
 func (t *Table) read(c *command, o *output, file *os.File) (more, flooding bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.awaitCallerLocked(c, o, file); o.file == file && (t.held || c.hasHadEnough(o)); {
+	for t.awaitCallerLocked(c, o, file); o.file == file && (t.pipesStopped || c.hasHadEnough(o)); {
 		_ = t.waitLocked(context.Background()) // fails only with its context
 	}
 	if o.file != file {
@@ -176,13 +176,16 @@ func (t *Table) read(c *command, o *output, file *os.File) (more, flooding bool)
 		t.noteLateLocked(c, o, max(n, 0))
 	}
 	outruns := len(c.readers) > 0 && c.unsent(o) > window
-	return !o.atEOF, n > 0 && (c.Exit != nil || outruns || o.end() > floodAfter && t.host.slowFloods.Load())
+	return !o.atEOF, n > 0 && (c.Exit != nil || outruns || o.written() > floodAfter && t.host.slowFloods.Load())
 }
 
 func (t *Table) keepLocked(c *command, o *output, data []byte) {
-	if room := c.MaxOutput - min(c.MaxOutput, c.Stdout.end()+c.Stderr.end()); uint64(len(data)) > room {
+	if room := c.MaxOutput - min(c.MaxOutput, c.Stdout.written()+c.Stderr.written()); uint64(len(data)) > room {
 		t.condemnLocked(c, api.LimitExceeded, fmt.Sprintf("the command was killed for writing more than %d bytes of output", c.MaxOutput))
 		data = data[:room]
+	}
+	if data = o.withhold(c.Keep, data); len(data) == 0 {
+		return
 	}
 	o.kept.Append(data)
 	o.keepTail(data)
@@ -228,7 +231,7 @@ func (t *Table) feed(c *command, file *os.File) {
 	defer t.notifyLocked()
 	for c.input == file {
 		switch {
-		case t.held:
+		case t.pipesStopped:
 			_ = t.waitLocked(context.Background()) // fails only with its context
 		case c.unfed() == 0 && c.Stdin.Closing:
 			t.closeInputLocked(c)
@@ -260,12 +263,10 @@ func (t *Table) writeLocked(c *command, file *os.File) {
 	switch {
 	case c.input != file:
 	case errors.Is(err, unix.EAGAIN):
-		raw, _ := file.SyscallConn() // fails only for a nil file
 		t.mu.Unlock()
-		var events int16
-		_ = raw.Write(func(fd uintptr) bool { events = poll(fd, unix.POLLOUT); return events != 0 }) // the caller notices a close
+		events := hostend.Await(file, unix.POLLOUT) // the caller notices a close
 		t.mu.Lock()
-		if events == unix.POLLHUP && c.input == file && !t.held {
+		if events == unix.POLLHUP && c.input == file && !t.pipesStopped {
 			t.closeInputLocked(c)
 		}
 	case err != nil:
@@ -278,59 +279,8 @@ func (t *Table) writeLocked(c *command, file *os.File) {
 
 // tryIO reads or writes once. It waits for no data or room, but may for the lock of a pipe.
 func tryIO(f *os.File, op func(int, []byte) (int, error), p []byte) (n int, err error) {
-	closed := control(f, func(fd uintptr) {
-		for n, err = op(int(fd), p); errors.Is(err, unix.EINTR); {
-			n, err = op(int(fd), p)
-		}
-	})
-	return n, errors.Join(closed, err)
-}
-
-func control(f *os.File, use func(fd uintptr)) error {
-	raw, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return raw.Control(use)
-}
-
-func poll(fd uintptr, events int16) int16 {
-	p := []unix.PollFd{{Fd: int32(fd), Events: events}}
-	for {
-		if _, err := unix.Poll(p, 0); !errors.Is(err, unix.EINTR) {
-			return p[0].Revents
-		}
-	}
-}
-
-// ready reports whether f, which may be nil, has that event.
-func ready(f *os.File, event int16) (is bool) {
-	_ = control(f, func(fd uintptr) { is = poll(fd, event)&event != 0 }) // a closed file has none
-	return is
-}
-
-// hostEnd wraps the daemon's end of a pipe or terminal.
-func hostEnd(fd int) (*os.File, error) {
-	err := unix.SetNonblock(fd, true)
-	if st := (unix.Stat_t{}); err == nil && unix.Fstat(fd, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFIFO {
-		// Opening /dev/stdout opens the pipe anew, as any user.
-		err = unix.Fchmod(fd, 0o666)
-	}
-	if err != nil {
-		closeAll(fd)
-		return nil, err
-	}
-	return os.NewFile(uintptr(fd), "stream"), nil
-}
-
-// adopt replaces f with a host end that the poller knows.
-func adopt(f *os.File) (*os.File, error) {
-	defer closeFile(f)
-	fd, err := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	return hostEnd(fd)
+	err = hostend.Try(f, func(fd int) (err error) { n, err = op(fd, p); return err })
+	return n, err
 }
 
 // closeFile closes f, which may be nil or closed already.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/spool"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -61,8 +62,8 @@ type Table struct {
 	// disconnects counts the jails that it has outlasted.
 	disconnects int
 	// While held, no pipe is read or written, and exits wait in deferred.
-	held     bool
-	deferred []exit
+	pipesStopped bool
+	deferred     []exit
 	// transfers counts the reads, writes and closes of pipes that are under way. A capture waits for them.
 	// stirred says that there were some when the table was last held.
 	transfers int
@@ -79,6 +80,7 @@ type Table struct {
 type exit struct {
 	pid    int
 	status unix.WaitStatus
+	used   jail.Usage
 }
 
 type command struct {
@@ -93,6 +95,8 @@ type command struct {
 	// awaited is until when output is kept for a caller that is not there.
 	awaited  time.Time
 	oomKills uint64 // the jail's count when the command began in it
+	// earlierCPU is what it had used before it was restored in that jail.
+	earlierCPU time.Duration
 	// refusedForks is the jail's count of those, as last read before then.
 	refusedForks uint64
 	// timer is for its deadline, and then for its ending.
@@ -137,7 +141,7 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 
 // NewTable returns one that is held until Connect. It takes saved, which may be nil. A child forgets the keys.
 func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
-	t := &Table{Config: cfg, host: h, held: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
+	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
@@ -322,19 +326,19 @@ func (t *Table) serveLocked(c *command) {
 
 // HearExits returns the next jail's OnExit. That can still be under way when its jail has been
 // disconnected, with the death of a process that we have captured and that will live on.
-func (t *Table) HearExits() func(pid int, status unix.WaitStatus) {
+func (t *Table) HearExits() jail.OnExit {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	before := t.disconnects
-	return func(pid int, status unix.WaitStatus) {
+	return func(pid int, status unix.WaitStatus, used jail.Usage) {
 		defer panics.Recover(t.Sandbox.LoseTo)
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.disconnects != before {
 			return
 		}
-		t.deferred = append(t.deferred, exit{pid, status})
-		if !t.held {
+		t.deferred = append(t.deferred, exit{pid, status, used})
+		if !t.pipesStopped {
 			t.settleLocked()
 		}
 	}
@@ -346,7 +350,7 @@ func (t *Table) settleLocked() {
 		i := slices.IndexFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == e.pid })
 		// A death that the sandbox's own end brought about is no result.
 		if i >= 0 && t.Life.Err() == nil && t.Sandbox.LostMemory() == nil {
-			t.beginEndingLocked(t.list[i], e.status)
+			t.beginEndingLocked(t.list[i], e.status, e.used)
 		}
 	}
 	t.deferred = nil

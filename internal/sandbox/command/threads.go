@@ -7,7 +7,7 @@ import (
 )
 
 // Sandboxes that each keep to their limit on threads can together reach the host's. The kernel then fails a fork at once,
-// so that cannot be hidden, and is a fault (rule 9). See journal/bug-host-threads.md.
+// so that cannot be hidden, and is a fault (rule 9). See journal/bugs/host-threads.md.
 
 const (
 	// crowdedFor is how long after a look that found the host near its limit a refusal may still have been the host's.

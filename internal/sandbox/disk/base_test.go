@@ -48,7 +48,7 @@ func (s *inTurn) Add(ctx context.Context, hash chunk.Hash, data []byte) (pack.Lo
 func (b *box) save() *box {
 	sink := b.host.Scratch.NewWriter()
 	tree := must(b.Capture(b.host.t.Context(), &inTurn{Sink: sink}))
-	b.host.Scratch.Hold(tree.Packs())
+	b.host.Scratch.Retain(tree.Packs())
 	check(sink.Close())
 	return b.host.attach(tree)
 }
@@ -67,7 +67,7 @@ func TestABranchLooksUpOnlyWhatHasChanged(t *testing.T) {
 		check(os.RemoveAll(b.path(fmt.Sprintf("%s/2/%d2", repository, generation+1))))
 		want := b.list()
 		tree, _ := b.capture()
-		b.host.Scratch.Hold(tree.Packs())
+		b.host.Scratch.Retain(tree.Packs())
 		before := requests()
 		b = b.host.attach(tree)
 		compare(t, want, b.list())

@@ -68,7 +68,7 @@ func BenchmarkCapture(b *testing.B) {
 	parent := h.attach(snapshot.Tree{})
 	parent.populate("repo", 5000)
 	tree, _ := parent.capture()
-	h.Scratch.Hold(tree.Packs())
+	h.Scratch.Retain(tree.Packs())
 	for name, box := range map[string]*box{"one edit beside 5000 written": parent, "one edit in a child": h.attach(tree)} {
 		b.Run(name, func(b *testing.B) {
 			timed(b, func(start, stop func()) {
@@ -97,7 +97,7 @@ func BenchmarkGitStatus(b *testing.B) {
 	parent.populate("repo", 2000)
 	parent.run("cd repo; git init -q; git add .; git -c user.name=a -c user.email=a@b commit -qm a; sleep 1.1; git status")
 	tree, _ := parent.capture()
-	h.Scratch.Hold(tree.Packs())
+	h.Scratch.Retain(tree.Packs())
 	for _, own := range []bool{false, true} {
 		b.Run(fmt.Sprint("own tree=", own), func(b *testing.B) {
 			timed(b, func(start, stop func()) {

@@ -149,7 +149,7 @@ func sameEntry(a, b child) bool {
 	if a.name != b.name || x == y || x == nil || y == nil {
 		return a.name == b.name && x == y
 	}
-	return x.Equal(*y) && x.Dir.Ref() == y.Dir.Ref() && bytes.Equal(x.Data.Marshal(), y.Data.Marshal())
+	return x.Equal(*y) && x.Dir.Key() == y.Dir.Key() && bytes.Equal(x.Data.Marshal(), y.Data.Marshal())
 }
 
 // openMergedLazily sets f.merged, and returns what undoes it.

@@ -52,7 +52,8 @@ type Disk struct {
 	reading    atomic.Bool // see Capturing
 	failed     atomic.Bool // see TakeFailure
 	everFailed atomic.Bool
-	last       *layer // as of the last Capture
+	last       *layer       // as of the last Capture
+	capturedAt atomic.Int64 // last.began
 
 	mu       sync.RWMutex // write-locked only to close
 	upper    *upper       // nil once closed

@@ -271,7 +271,7 @@ func TestAReusedLayerLooksNew(t *testing.T) {
 	parent := h.attach(snapshot.Tree{})
 	parent.populate("inherited", 100)
 	tree, _ := parent.capture()
-	h.Scratch.Hold(tree.Packs())
+	h.Scratch.Retain(tree.Packs())
 	describe := func(b *box) map[string]string {
 		seen := b.list()
 		var space unix.Statfs_t

@@ -87,7 +87,7 @@ func (b *box) fork() *box {
 	b.host.t.Helper()
 	want := b.list()
 	tree, _ := b.capture()
-	b.host.Scratch.Hold(tree.Packs())
+	b.host.Scratch.Retain(tree.Packs())
 	child := b.host.attach(tree)
 	compare(b.host.t, want, child.list())
 	return child

@@ -19,6 +19,15 @@ const (
 // the page cache. The kernel would do so only when somebody is waiting for the
 // memory, and on cgroup v1 it does not slow a writer whose host is full.
 func (d *Disk) WriteBack(ctx context.Context) {
+	d.eachLargeFile(ctx, func(file int, _ *unix.Stat_t) {
+		if pagecache.FlushUntil(file, ctx.Done()); ctx.Err() == nil {
+			_ = unix.Fadvise(file, 0, 0, unix.FADV_DONTNEED)
+		}
+	})
+}
+
+// eachLargeFile may miss some.
+func (d *Disk) eachLargeFile(ctx context.Context, use func(file int, st *unix.Stat_t)) {
 	d.mu.RLock()
 	if d.upper == nil {
 		d.mu.RUnlock()
@@ -27,12 +36,12 @@ func (d *Disk) WriteBack(ctx context.Context) {
 	root, err := unix.Openat(d.upper.mount, upperDir, unix.O_RDONLY|dirFlags, 0)
 	d.mu.RUnlock()
 	if err == nil { // this is only advice
-		writeBackDir(ctx, root, 0, new(writeBackEntries))
+		largeFilesIn(ctx, root, 0, new(writeBackEntries), use)
 	}
 }
 
-// writeBackDir closes fd. The sandbox runs meanwhile, so any name may have become a link or a FIFO, and a directory may be huge.
-func writeBackDir(ctx context.Context, fd, depth int, left *int) {
+// largeFilesIn closes fd. The sandbox runs meanwhile, so any name may have become a link or a FIFO, and a directory may be huge.
+func largeFilesIn(ctx context.Context, fd, depth int, left *int, use func(int, *unix.Stat_t)) {
 	dir := os.NewFile(uintptr(fd), "upper")
 	defer dir.Close()
 	if *left <= 0 || depth == shallowDepth {
@@ -51,13 +60,11 @@ func writeBackDir(ctx context.Context, fd, depth int, left *int) {
 		switch kind := st.Mode & unix.S_IFMT; {
 		case kind == unix.S_IFDIR:
 			if below, err := unix.Openat(fd, name, unix.O_RDONLY|dirFlags, 0); err == nil {
-				writeBackDir(ctx, below, depth+1, left)
+				largeFilesIn(ctx, below, depth+1, left, use)
 			}
 		case kind == unix.S_IFREG && st.Size >= minWrittenBack:
 			if file, err := unix.Openat(fd, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
-				if pagecache.FlushUntil(file, ctx.Done()); ctx.Err() == nil {
-					_ = unix.Fadvise(file, 0, 0, unix.FADV_DONTNEED)
-				}
+				use(file, &st)
 				closeFD(file)
 			}
 		}

@@ -191,11 +191,15 @@ func (r *relay) decide(e ends, answer func(fate)) {
 	})
 }
 
-// describe gathers what the policy needs to know of an address. One that the host has no route to counts as its own.
+// describe gathers what the policy needs to know of an address.
 func (r *relay) describe(to netip.AddrPort) destination {
-	routes, err := netlink.RouteGet(to.Addr().AsSlice())
-	remote := err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_UNICAST
-	return destination{AddrPort: to, names: r.known.of(to.Addr()), onThisMachine: !remote}
+	return destination{AddrPort: to, names: r.known.of(to.Addr()), onThisMachine: onThisMachine(to.Addr())}
+}
+
+// onThisMachine counts an address that the host has no route to as its own.
+func onThisMachine(addr netip.Addr) bool {
+	routes, err := netlink.RouteGet(addr.AsSlice())
+	return err != nil || len(routes) == 0 || routes[0].Type != unix.RTN_UNICAST
 }
 
 func (r *relay) permits(ctx context.Context, to netip.AddrPort) bool {

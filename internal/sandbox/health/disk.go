@@ -30,6 +30,8 @@ const (
 // A Disk is the host's own. It is safe for concurrent use, but that calls of Probe must not overlap.
 type Disk struct {
 	dir string
+	// block is never unmapped, as that would interrupt every core.
+	block []byte
 	// stats is the file with the device's counts.
 	stats string
 	// probing is when the probe that is under way began, and slowAt when a slow one last ended. failure is that of the last.
@@ -52,7 +54,7 @@ func (d *Disk) Probe() {
 	began := time.Now()
 	d.probing.Store(&began)
 	defer d.probing.Store(nil)
-	if err := probe(d.dir); err != nil {
+	if err := d.probe(); err != nil {
 		d.failure.Store(new("its disk fails: " + api.FailureOf(err).Message))
 	} else {
 		d.failure.Store(nil)
@@ -76,14 +78,14 @@ func (d *Disk) Problem() string {
 	return ""
 }
 
-func probe(dir string) error {
-	block, err := unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return nil
+func (d *Disk) probe() (err error) {
+	if d.block == nil {
+		if d.block, err = unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+			return nil
+		}
 	}
-	defer func() { _ = unix.Munmap(block) }()
 	for _, direct := range []int{unix.O_DIRECT, 0} {
-		if err = writeAndRead(filepath.Join(dir, "probe"), direct, block); !errors.Is(err, unix.EINVAL) {
+		if err = writeAndRead(filepath.Join(d.dir, "probe"), direct, d.block); !errors.Is(err, unix.EINVAL) {
 			break
 		}
 	}

@@ -23,7 +23,7 @@ type control struct {
 
 	mu      sync.Mutex
 	pending *request
-	onExit  func(pid int, status unix.WaitStatus)
+	onExit  OnExit
 }
 
 // A request is a table on its way, and then its outcome.
@@ -133,11 +133,11 @@ func (c *control) listen() {
 		if messages, _ := unix.ParseSocketControlMessage(oob[:oobn]); len(messages) > 0 {
 			files, _ = unix.ParseUnixRights(&messages[0]) // callers count what they got
 		}
-		c.handle(le.Uint64(message), le.Uint64(message[8:]), le.Uint64(message[16:]), files)
+		c.handle(le.Uint64(message), le.Uint64(message[8:]), le.Uint64(message[16:]), usageOf(message[24:]), files)
 	}
 }
 
-func (c *control) handle(kind, a, b uint64, files []int) {
+func (c *control) handle(kind, a, b uint64, used Usage, files []int) {
 	c.mu.Lock()
 	r, onExit := c.pending, c.onExit
 	if kind == msgFiles && r != nil && !r.abandoned {
@@ -151,7 +151,7 @@ func (c *control) handle(kind, a, b uint64, files []int) {
 
 	switch {
 	case kind == msgExited && onExit != nil && !unix.WaitStatus(b).Stopped(): // a child can make init its tracer
-		onExit(int(a), unix.WaitStatus(b))
+		onExit(int(a), unix.WaitStatus(b), used)
 	case kind == msgExited || kind == msgFiles || r == nil:
 	case kind == msgChildFailed:
 		r.err = r.table.failure(a, b)

@@ -11,7 +11,8 @@
 //	R14  what to report on failure: msgFailed, or msgChildFailed in a child
 
 #define pollFDs  0
-#define message  16
+#define message  320
+#define usage    (message+24)
 #define iovec    40
 #define msghdr   56
 #define control  112
@@ -75,7 +76,7 @@ reap:
 	MOVQ  $-1, DI
 	LEAQ  siginfo(R12), SI
 	MOVL  $0x40000001, DX // __WALL | WNOHANG
-	XORL  R10, R10
+	LEAQ  usage(R12), R10
 	SYS(61)              // wait4
 	TESTQ AX, AX
 	JLE   reaped

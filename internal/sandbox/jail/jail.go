@@ -50,6 +50,8 @@ func (c Clocks) Sub(d Clocks) Clocks {
 
 // Options describe one jail. A limit of zero is none.
 type Options struct {
+	// ID becomes its NIS domain name, which costs a start no mount and no file. A process that was forked reads its new id there.
+	ID string
 	// Root is a detached mount whose ids are the jail's own, from zero.
 	// Start idmaps and attaches it; the caller closes the descriptor.
 	Root int
@@ -69,7 +71,7 @@ type Options struct {
 
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
-	OnExit func(pid int, status unix.WaitStatus)
+	OnExit OnExit
 }
 
 // A Jail is a set of namespaces and a cgroup, with an init to keep them.
@@ -82,7 +84,7 @@ type Jail struct {
 	control  *control
 	pid      int
 	pidfd    *os.File
-	stall    stall
+	freezer  freezer
 	machines *machines
 	shown    Machine // zero until its files are held
 	network  *egress.Network
@@ -130,7 +132,7 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	}
 	if opts.CPUWeight != 0 && opts.CPUWeight != 100 {
 		errs = append(errs, j.group.SetCPUWeight(opts.CPUWeight))
-		j.changeStall(func(s *stall) { s.weight = opts.CPUWeight })
+		j.changeFreezer(func(s *freezer) { s.weight = opts.CPUWeight })
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err
@@ -144,6 +146,7 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	}
 	j.shown = shown
 	t := j.factory.newTable()
+	t.privileged("set the id", unix.SYS_SETDOMAINNAME, opts.ID, len(opts.ID))
 	t.showMachine(shown)
 	disk := t.pass(opts.Root)
 	for path, source := range opts.Live {
@@ -209,7 +212,7 @@ func (j *Jail) kill() {
 	j.control.mu.Lock()
 	j.control.onExit = nil
 	j.control.mu.Unlock()
-	j.changeStall(func(s *stall) { s.wrap, s.excused, s.spared = nil, s.excused+1, s.spared+1 }) // for good
+	j.changeFreezer(func(s *freezer) { s.wrap, s.keptThawed, s.spared = nil, s.keptThawed+1, s.spared+1 }) // for good
 	// Init's exit would kill the rest too, but only once init is scheduled.
 	if _, err := j.group.SignalKill(); err != nil {
 		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)

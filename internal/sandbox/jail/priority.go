@@ -35,16 +35,16 @@ func QuotasAreSafe() bool {
 
 // SetPriority never waits, as a thaw may be under way.
 func (j *Jail) SetPriority(priority Priority) {
-	j.stall.priority.Store(int32(priority))
-	go j.changeStall(func(*stall) {})
+	j.freezer.priority.Store(int32(priority))
+	go j.changeFreezer(func(*freezer) {})
 }
 
 // Priority returns what SetPriority has asked for.
-func (j *Jail) Priority() Priority { return Priority(j.stall.priority.Load()) }
+func (j *Jail) Priority() Priority { return Priority(j.freezer.priority.Load()) }
 
 // After a failure the next change tries again.
 func (j *Jail) applyPriorityLocked() {
-	s := &j.stall
+	s := &j.freezer
 	priority := j.Priority()
 	if s.spared > 0 || s.frozen { // restarting calls at a thaw needs its threads to run at once
 		priority = Normal

@@ -15,7 +15,7 @@ const (
 	textAddr   = 0x380000
 	dataAddr   = textAddr + 0x1000
 	dataSize   = 1 << 20
-	tableAddr  = dataAddr + 320
+	tableAddr  = dataAddr + 512
 	tableSize  = dataAddr + dataSize - tableAddr
 	recordSize = 64
 	endMark    = 0x0b0f0b0f0b0f0b0f
@@ -28,9 +28,9 @@ const (
 	initSignals = 1<<(int(unix.SIGCHLD)-1) | 1<<(int(unix.SIGTERM)-1)
 )
 
-// Init's messages are a kind and two words.
+// Init's messages are a kind, two words, and the struct rusage of the last child that it has reaped.
 const (
-	messageSize = 24
+	messageSize = 24 + 144
 
 	msgDone        = 1 // the pid that the table forked
 	msgFailed      = 2 // the address of a record, and its errno

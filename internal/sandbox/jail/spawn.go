@@ -157,7 +157,7 @@ func (j *Jail) OpenPTY(ctx context.Context) (master, slave int, err error) {
 	t.call("unlock terminal", unix.SYS_IOCTL, 0, unix.TIOCSPTLCK, t.words(0))
 	t.call("open terminal's slave", unix.SYS_IOCTL, 0, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY)
 	t.giveBack(0, 1)
-	defer j.Excuse()()
+	defer j.KeepThawed()()
 	fds, err := j.control.fetch(ctx, t, 2)
 	if err != nil {
 		return -1, -1, err

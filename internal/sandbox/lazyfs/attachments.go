@@ -198,8 +198,8 @@ func (fs *filesystem) dropLocked(a *attachment) (names []string) {
 		if len(l.owners) > 0 {
 			continue
 		}
-		if fs.shared[l.tree.Ref()] == l {
-			delete(fs.shared, l.tree.Ref())
+		if fs.shared[l.tree.Key()] == l {
+			delete(fs.shared, l.tree.Key())
 		}
 		for _, n := range l.files {
 			n.sources = slices.DeleteFunc(n.sources, func(s source) bool { return s.listing == l })

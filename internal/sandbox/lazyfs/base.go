@@ -122,7 +122,7 @@ func (d *difference) merge(ctx context.Context, fs *filesystem, ours, theirs, na
 
 // isSameCopy goes by locations too: a tree may have stored anew what is damaged in its relative.
 func isSameCopy(a, b snapshot.Entry) bool {
-	return a.Dir.Ref() == b.Dir.Ref() && a.Equal(b) && bytes.Equal(a.Data.Marshal(), b.Data.Marshal())
+	return a.Dir.Key() == b.Dir.Key() && a.Equal(b) && bytes.Equal(a.Data.Marshal(), b.Data.Marshal())
 }
 
 // readMerged returns nil for a directory that is too large, or cannot be read now.

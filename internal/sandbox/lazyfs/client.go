@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
@@ -22,13 +23,14 @@ import (
 
 // Client attaches snapshots to a server's mounts. It is safe for concurrent use.
 type Client struct {
-	rpc      *rpc.Client
-	dir      string
-	failures chan Failure
-	pinned   chan int // descriptors, oldest first
-	onCopyUp atomic.Pointer[func(CopyUp, func(unix.Errno))]
-	onFill   atomic.Pointer[func(int, uint64, snapshot.Blob) bool]
-	onUsage  atomic.Pointer[func(procstat.Usage) []byte]
+	rpc        *rpc.Client
+	dir        string
+	failures   chan Failure
+	pinned     chan int // descriptors, oldest first
+	onCopyUp   atomic.Pointer[func(CopyUp, func(unix.Errno))]
+	onFill     atomic.Pointer[func(int, uint64, snapshot.Blob) bool]
+	onUsage    atomic.Pointer[func(procstat.Usage) []byte]
+	rehearsing errgroup.Group
 
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 
@@ -44,6 +46,8 @@ type share struct {
 	names   []string // names and err are set before ready is closed
 	err     error
 	expects atomic.Bool // see Expect
+
+	rehearsed atomic.Bool
 }
 
 // An Attachment keeps a tree readable. Its packs must be held until Close.
@@ -82,6 +86,7 @@ func Dial(control io.ReadWriteCloser, dir string) *Client {
 		pinned:   make(chan int, 256),
 		shares:   make(map[Target]*share),
 	}
+	c.rehearsing.SetLimit(rehearsals)
 	for _, v := range volumes {
 		if err := setReadahead(filepath.Join(dir, v.name), v.readahead); err != nil {
 			slog.Warn("lazyfs: cannot set readahead", "err", err)

@@ -23,8 +23,8 @@ const (
 // MayBeUsual reports whether e is a file that is worth remembering once it has been read.
 func MayBeUsual(e *snapshot.Entry) bool { return e.Data.DataBytes() > 0 && e.Data.Size() <= largeUsual }
 
-// fetchTogether starts to fetch the files of a set that are in some of a's directories.
-func (f *fill) fetchTogether(a *attachment, set snapshot.FileSet, dirs []string) {
+// fetchTogether starts to fetch the wanted files of a set that are in some of a's directories.
+func (f *fill) fetchTogether(a *attachment, set snapshot.FileSet, dirs []string, wanted func(*snapshot.Entry) bool) {
 	ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -49,7 +49,7 @@ func (f *fill) fetchTogether(a *attachment, set snapshot.FileSet, dirs []string)
 		all.Go(func() error {
 			c, _ := f.resolve(ctx, a, dir)
 			return c.each(ctx, 0, func(entries []snapshot.Entry) bool {
-				return !slices.ContainsFunc(entries, func(e snapshot.Entry) bool { return MayBeUsual(&e) && set.Has(dir, e.Ino) && !add(&e) })
+				return !slices.ContainsFunc(entries, func(e snapshot.Entry) bool { return wanted(&e) && set.Has(dir, e.Ino) && !add(&e) })
 			})
 		})
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/forkyard/forkyard/internal/store/chunk"
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -26,7 +25,7 @@ type filesystem struct {
 	nodes    map[uint64]*node
 	files    map[chunk.Hash]*node // by recordKey
 	dirs     map[dirKey]*node
-	shared   map[pack.Ref]*listing
+	shared   map[snapshot.TreeKey]*listing
 	byTarget map[Target]*attachment
 	byName   map[string]*attachment
 	large    map[*node]*usage
@@ -104,7 +103,7 @@ func newFilesystem(s *server, v volume) *filesystem {
 		nodes:         make(map[uint64]*node),
 		files:         make(map[chunk.Hash]*node),
 		dirs:          make(map[dirKey]*node),
-		shared:        make(map[pack.Ref]*listing),
+		shared:        make(map[snapshot.TreeKey]*listing),
 		byTarget:      make(map[Target]*attachment),
 		large:         make(map[*node]*usage),
 		watched:       make(map[uint64]watch),
@@ -134,11 +133,11 @@ func (fs *filesystem) bindLocked(d *directory, tree snapshot.Tree) {
 		return
 	}
 	if d.listing = d.madeUp; d.listing == nil {
-		d.listing = fs.shared[tree.Ref()]
+		d.listing = fs.shared[tree.Key()]
 	}
 	if d.listing == nil {
 		d.listing = &listing{tree: tree}
-		fs.shared[tree.Ref()] = d.listing
+		fs.shared[tree.Key()] = d.listing
 	}
 	d.owner.own(d.listing, d)
 }

@@ -59,6 +59,7 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, req *fuse.InHeader, name string,
 				n.dir.searched = true
 				n.dir.noteSearchLocked(name)
 			}
+			n.dir.noteNameLocked(name)
 			if i, ok := findEntry(entries, name); ok {
 				fs.fillEntryLocked(out, fs.showLocked(n.dir.owner, n.id, source{n.dir.listing, int32(page), int32(i)}, &entries[i]), &entries[i])
 				if n.dir.size == 0 {

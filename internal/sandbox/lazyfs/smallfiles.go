@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -134,7 +135,7 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 	}
 	f.mu.Lock()
 	f.dirsLeft--
-	d := a.listings[f.shared[tree.Ref()]]
+	d := a.listings[f.shared[tree.Key()]]
 	listed := d != nil && d.whole
 	f.mu.Unlock()
 	// The kernel takes pages only for files that it has looked up.
@@ -163,7 +164,7 @@ func (f *fill) warmDir(a *attachment, dir string, wanted func(*snapshot.Entry) b
 func (f *fill) unshown(tree snapshot.Tree, files []*snapshot.Entry) (names []string, tabled bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	l := f.shared[tree.Ref()]
+	l := f.shared[tree.Key()]
 	if l == nil || !l.tabled {
 		return nil, false
 	}
@@ -179,7 +180,7 @@ func (f *fill) unshown(tree snapshot.Tree, files []*snapshot.Entry) (names []str
 func (f *fill) claim(tree snapshot.Tree, files *[]*snapshot.Entry) (ids []uint64, blobs []snapshot.Blob) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	l := f.shared[tree.Ref()]
+	l := f.shared[tree.Key()]
 	if l == nil || !l.open() {
 		return nil, nil
 	}
@@ -197,9 +198,9 @@ func (f *fill) claim(tree snapshot.Tree, files *[]*snapshot.Entry) (ids []uint64
 func (f *fill) warmBlobs(ctx context.Context, ids []uint64, blobs []snapshot.Blob, list func()) {
 	f.fileSlots <- struct{}{}
 	defer func() { <-f.fileSlots }()
-	buf := pieceBuffers.Get().(*[warmPiece]byte)
-	defer pieceBuffers.Put(buf)
-	contents, _ := snapshot.ReadAll(ctx, f.chunks, blobs, buf[:])
+	buf, giveBack := pagecache.Borrow(warmPiece)
+	defer giveBack()
+	contents, _ := snapshot.ReadAll(ctx, f.chunks, blobs, buf)
 	for i, data := range contents {
 		if !f.store(ids[i], 0, data) { // the answer that shows it may still be on its way
 			list()

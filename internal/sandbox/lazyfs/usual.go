@@ -62,7 +62,9 @@ func (f *fill) addUsual(a *attachment, prefix, first string) {
 	usual := snapshot.Union(read, expected)
 	dirs := slices.DeleteFunc(slices.Sorted(maps.Keys(usual)), func(dir string) bool { return !strings.HasPrefix(dir+"/", prefix) })
 	if f.chunks.Distant() {
-		f.fetchTogether(a, usual, dirs)
+		f.fetchTogether(a, usual, dirs, MayBeUsual)
+	} else if prefix == "" { // nobody waits for the first of them
+		f.fetchTogether(a, usual, dirs, IsSmall)
 	}
 	from, _ := slices.BinarySearch(dirs, first)
 	for _, dir := range slices.Concat(dirs[from:], dirs[:from]) {

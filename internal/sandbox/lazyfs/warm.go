@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -124,8 +125,6 @@ func (fs *filesystem) ifWorthWarming(n *node, w *Warming, warm func(context.Cont
 	}
 }
 
-var pieceBuffers = sync.Pool{New: func() any { return new([warmPiece]byte) }}
-
 // A piece is a part of a file that is to be warmed.
 type piece struct {
 	snapshot.Range
@@ -152,8 +151,8 @@ func (s *stream) removeLocked(p *piece) {
 
 // load puts a piece that the caller has taken into the page cache. Errors only leave it cold.
 func (fs *filesystem) load(ctx context.Context, n *node, data snapshot.Blob, p *piece) {
-	buf := pieceBuffers.Get().(*[warmPiece]byte)
-	defer pieceBuffers.Put(buf)
+	buf, giveBack := pagecache.Borrow(warmPiece)
+	defer giveBack()
 	defer func() {
 		fs.mu.Lock()
 		n.stream.removeLocked(p)

@@ -17,6 +17,7 @@ type workingSet struct {
 	reads []read
 	bytes int64
 	dirs  int
+	names int // see noteNameLocked
 }
 
 type read struct {

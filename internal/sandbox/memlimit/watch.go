@@ -122,7 +122,7 @@ func (l *Limiter) Count(limit uint64) (killed bool, micros uint64, err error) {
 		return false, 0, err
 	}
 	defer release()
-	defer l.Jail.Excuse()()
+	defer l.Jail.KeepThawed()()
 	// Shared memory belongs to no process. The cgroup's limit does not bound it once that has been raised.
 	memory, _ := l.Jail.Cgroup().Memory() // a group that is gone holds nothing
 	shared := min(memory.Shared-min(memory.Shared, sharedSlack), limit)

@@ -47,6 +47,8 @@ type base struct {
 type baseWindow struct {
 	// filling is held by the one sandbox that reads the store, so that its siblings need not.
 	filling chan struct{}
+	// claimed is held by the one that will fill it ahead of need, once it has a loader. Faults do not wait for that.
+	claimed chan struct{}
 	// base.windowsMu guards this.
 	windowContents
 }
@@ -319,7 +321,7 @@ func (b *base) window(offset uint64) *baseWindow {
 	start := around(offset, windowSize).Start
 	w := b.windows[start]
 	if w == nil {
-		w = &baseWindow{filling: make(chan struct{}, 1)}
+		w = &baseWindow{filling: make(chan struct{}, 1), claimed: make(chan struct{}, 1)}
 		b.windows[start] = w
 	}
 	return w

@@ -13,7 +13,7 @@ import (
 // therefore keeps its latest losses, and a child gets back those that may have come after it was copied:
 //   - What was unmapped, always. If the child has no such mapping, its table has a range too many; see Space.inherited.
 //   - What was discarded, if the child still has one of the pages that were present. If none is known, the discard
-//     is taken to have come first. journal/bug-child-loses-pages.md has what that leaves open.
+//     is taken to have come first. journal/bugs/child-loses-pages.md has what that leaves open.
 
 const (
 	// maxLosses bounds their memory, and the work at a fork.
@@ -138,6 +138,7 @@ func (s *Space) fork(fd int) {
 	s.seenMu.Unlock()
 	child.charge(int64(len(child.seen)) * windowCost)
 	g.start(child, t)
+	s.noteChild(child)
 }
 
 func (s *Space) tableForChild(keeps func(addr uint64) bool) table {

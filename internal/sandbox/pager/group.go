@@ -39,8 +39,11 @@ type Group struct {
 	// sources is replaced, never changed.
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
+	beforeStop      func() (done func())
 	stop            func(context.Context, func())
 	feeding         atomic.Bool
+	// hadRation is set from the first sweep until the next offload.
+	hadRation atomic.Bool
 
 	// offloading is held while slots are being written, or freed.
 	offloading sync.Mutex
@@ -180,7 +183,7 @@ func (g *Group) newSpace(fd int, uffd userfault) (*Space, error) {
 	s := &Space{group: g, id: g.pager.lastID.Add(1), uffd: uffd, seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
 	var err error
 	if keeper := g.pager.cfg.Keeper; keeper != nil {
-		if err = keeper.Hold(s.id, fd); err != nil {
+		if err = keeper.Retain(s.id, fd); err != nil {
 			err = fmt.Errorf("handing over a userfaultfd: %w", err)
 		}
 	}

@@ -24,12 +24,17 @@ type habit struct {
 	trust int
 	// due is set from an offload until the next fault. watched is set while faults are left to show what is wanted.
 	due, watched bool
+	// written says that the last offload has shown the habit, which is surer than a sweep that may have been in vain.
+	written bool
 }
 
 // noteFault reports whether to follow the habit now.
 func (h *habit) noteFault(addr uint64, diskIsBusy func() bool) bool {
 	if h.due {
-		h.due = false
+		if h.due = false; h.written {
+			h.watched = false
+			return true
+		}
 		if h.watched = h.trust == 0 || diskIsBusy(); !h.watched {
 			h.trust--
 			return true
@@ -49,10 +54,41 @@ func (h *habit) noteSweep(r Range) {
 	}
 }
 
-func (s *Space) noteOffload() {
+// noteWritten takes the pieces in which an offload has found written pages. Having written here and there all over a region
+// shows the habit too. Having filled it, as a program that loads its data does, shows nothing.
+func (h *habit) noteWritten(written []selection, regionOf func(addr uint64) Range) {
+	sparse := map[Range]int{}
+	var widest Range
+	for _, some := range written {
+		if r := regionOf(some.Start); len(runsOf(some.addrs)) >= faultsForWindow {
+			if sparse[r]++; sparse[r] > sparse[widest] {
+				widest = r
+			}
+		}
+	}
+	if h.written = sparse[widest] >= windowsForSweep && widest.Size() <= maxSweep; !h.written {
+		return
+	}
+	h.swept, h.early = widest, nil
+	for _, some := range written {
+		if !contains(widest, some.Start) && len(h.early) < mostEarly {
+			h.early = append(h.early, some.Start)
+		}
+	}
+}
+
+func (s *Space) noteOffload(written []batch) {
+	g := s.group
+	g.hadRation.Store(false)
+	g.mu.RLock()
+	defer g.mu.RUnlock()
 	s.seenMu.Lock()
 	defer s.seenMu.Unlock()
 	s.habit.due = true
+	s.habit.noteWritten(slices.Concat(written...), func(addr uint64) Range {
+		r, _ := s.table.regionAt(addr)
+		return r.Range
+	})
 }
 
 // followHabit is for each fault that takes work.

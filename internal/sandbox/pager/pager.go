@@ -56,8 +56,8 @@ type Range = tracee.Range
 
 // A Keeper holds a second reference to descriptors, in a process that kills every sandbox before it lets them go.
 type Keeper interface {
-	// Hold returns once the reference exists.
-	Hold(id uint64, fd int) error
+	// Retain returns once the reference exists.
+	Retain(id uint64, fd int) error
 	Release(id uint64)
 }
 
@@ -93,6 +93,7 @@ type Pager struct {
 	// evictions counts the times that pages have left a base, and mappings the windows that this process has mapped.
 	evictions atomic.Uint64
 	mappings  atomic.Int64
+	ration    ration
 
 	mu    sync.Mutex
 	bases map[chunk.Hash]*base

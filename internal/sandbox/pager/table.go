@@ -20,6 +20,9 @@ const (
 	resident // only the process has it
 )
 
+// isCopied reports whether a process that lacks such a page gets a private copy.
+func (k kind) isCopied() bool { return k == inOwnBlob || k == asDelta || k == onDisk }
+
 // An entry is a kind, a value, and whether the last capture holds the page whole at this address.
 type entry uint32
 

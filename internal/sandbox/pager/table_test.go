@@ -111,10 +111,10 @@ func TestDamageToTheDiskIsFound(t *testing.T) {
 	if _, err := unix.Pwrite(*d.fd, pageOf(data, 0), int64(slots[1])*pageSize); err != nil {
 		t.Fatal(err)
 	}
-	if err := d.read([]slotRead{{slots[0], pageOf(data, 0)}}); err != nil || data[0] != 1 {
+	if err := d.read(t.Context(), []slotRead{{slots[0], pageOf(data, 0)}}); err != nil || data[0] != 1 {
 		t.Errorf("a whole page gave %v", err)
 	}
-	if err := d.read([]slotRead{{slots[1], pageOf(data, 1)}}); !errors.Is(err, ErrDamaged) {
+	if err := d.read(t.Context(), []slotRead{{slots[1], pageOf(data, 1)}}); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a damaged page gave %v", err)
 	}
 }

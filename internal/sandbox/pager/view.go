@@ -3,6 +3,8 @@ package pager
 import (
 	"context"
 	"slices"
+
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 // A View is a process's paged memory at the moment of a capture. It stays readable while the process runs on.
@@ -46,7 +48,11 @@ func (st *Stopped) View(ctx context.Context, baseline Baseline, room int) (*View
 	mayBeNear := func(p piece, addr uint64, e entry) bool {
 		return e == entryOf(resident, 0) && p.moved == 0 && filled.has(p, addr)
 	}
-	if err := eachPiece(ctx, selectPages(s.piecesIn([]Range{everything}), mayBeNear), st.compareWritten); err != nil {
+	batches := selectPages(s.piecesIn([]Range{everything}), mayBeNear)
+	if all := slices.Concat(batches...); len(batches) < workers && len(all) > 4*workers { // few pages, but each takes a read
+		batches = slices.Collect(slices.Chunk(all, len(all)/(2*workers)))
+	}
+	if err := readEach(ctx, batches, st.compareWritten); err != nil {
 		return nil, err
 	}
 	v := &View{group: g}
@@ -115,6 +121,9 @@ func (st *Stopped) compareWritten(_ context.Context, b batch) error {
 	return err
 }
 
+// InBulk is for the Reads of a pause, which take their turns at the disk apart from those of faults.
+func InBulk(ctx context.Context) context.Context { return pagecache.InBulk(ctx) }
+
 // Read copies Offloaded pages into data, end to end.
 func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 	// Many ranges lie in one piece, and are best read together.
@@ -124,10 +133,9 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 		if addrs == nil {
 			return nil
 		}
-		aligned, giveBack := borrow(len(addrs))
-		defer giveBack()
-		err := v.group.read(ctx, p, addrs, aligned)
-		data = data[copy(data, aligned):]
+		size := len(addrs) * pageSize
+		err := v.group.read(ctx, p, addrs, data[:size])
+		data = data[size:]
 		addrs = nil
 		return err
 	}

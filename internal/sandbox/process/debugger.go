@@ -25,7 +25,7 @@ type tracing struct {
 
 // A loan is a thread that we have taken from its debugger.
 type loan struct {
-	tracee.Hold
+	tracee.DebuggerStop
 	from *thread
 }
 
@@ -87,9 +87,9 @@ func (f *Frozen) borrowFromDebugger(ctx context.Context, pid int) error {
 		if from == nil {
 			return err
 		}
-		l := &loan{tracee.Hold{TID: int32(statuses[i].Uint("NSpid", 10)), Options: hows[i].options}, from}
+		l := &loan{tracee.DebuggerStop{TID: int32(statuses[i].Uint("NSpid", 10)), Options: hows[i].options}, from}
 		taking, cancel := context.WithTimeout(context.WithoutCancel(ctx), freezeTimeout)
-		taken, err := f.tracer.TakeFrom(taking, from.Thread, tid, &l.Hold)
+		taken, err := f.tracer.TakeFrom(taking, from.Thread, tid, &l.DebuggerStop)
 		if cancel(); taken != nil {
 			f.threads[tid] = &thread{Thread: taken, at: monotonic(), loan: l}
 		}
@@ -124,7 +124,7 @@ func (f *Frozen) repayDebuggers() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), freezeTimeout)
-		err := t.GiveBack(ctx, t.loan.from.Thread, &t.loan.Hold)
+		err := t.GiveBack(ctx, t.loan.from.Thread, &t.loan.DebuggerStop)
 		if cancel(); err != nil && !errors.Is(err, tracee.ErrGone) {
 			slog.Warn("a debugger has not got its thread back", "thread", tid, "error", err)
 		}
@@ -151,7 +151,7 @@ func (r *restorer) giveToDebuggers(p *state.Process, t *task) error {
 			return corrupt("the debugger of thread %d", in.Tid)
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, freezeTimeout)
-		err := t.threads[i].GiveBack(ctx, debugger, &tracee.Hold{TID: in.Tid, Options: in.Debugged.Options, Siginfo: in.Debugged.Siginfo})
+		err := t.threads[i].GiveBack(ctx, debugger, &tracee.DebuggerStop{TID: in.Tid, Options: in.Debugged.Options, Siginfo: in.Debugged.Siginfo})
 		if cancel(); err != nil {
 			return fmt.Errorf("giving thread %d to its debugger: %w", in.Tid, err)
 		}

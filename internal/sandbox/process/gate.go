@@ -137,13 +137,18 @@ func (g *gate) noteCaughtAll(caught bool) {
 	g.changed.Broadcast()
 }
 
-// leave calls resume, which lets the stopped threads go, and gives up the gate.
-func (g *gate) leave(resume func()) {
+// letGo calls resume, which lets the stopped threads go.
+func (g *gate) letGo(resume func()) {
 	g.mu.Lock()
 	clear(g.interrupted)
 	g.caughtAll = false
 	g.mu.Unlock()
 	resume()
+}
+
+// leave is letGo, and gives up the gate.
+func (g *gate) leave(resume func()) {
+	g.letGo(resume)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.held = false

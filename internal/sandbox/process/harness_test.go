@@ -220,7 +220,7 @@ func (b *box) tryCapture(runsOn bool) (*shot, error) {
 // hold keeps a capture's packs for as long as the sandbox lasts.
 func (b *box) hold(s *shot) {
 	for _, blob := range s.Memory {
-		b.env.Scratch.Hold(blob.Packs())
+		b.env.Scratch.Retain(blob.Packs())
 		b.attached = append(b.attached, func() { b.env.Scratch.Release(blob.Packs()) })
 	}
 }

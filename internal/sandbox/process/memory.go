@@ -248,7 +248,15 @@ func (r *restorer) loadMemory(c crew) error {
 	if err := c.flush(); err != nil {
 		return err
 	}
-	return doChores(r.ctx, pins)
+	if tracee.AnybodyOverrides() {
+		return doChores(r.ctx, pins)
+	}
+	for _, pin := range pins { // a list of locks may lead through memory that is PROT_NONE for now
+		if err := pin(r.ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fillAreas hands a process's paged areas to the pager, if it has made a userfaultfd, and returns the copying that is left.
@@ -266,8 +274,9 @@ func (r *restorer) fillAreas(m member, userfault *tracee.Call) ([]chore, error) 
 	if err != nil {
 		return nil, err
 	}
-	if l.early != nil {
-		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, l.early)) })
+	r.spaces[m.Pid] = space
+	if early := l.early.minus(l.patched); early != nil { // prime gives it the others
+		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, early)) })
 	}
 	return chores, r.startPaging(m.Process, space, deltas)
 }

@@ -94,6 +94,8 @@ func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering turn) {
 	switch {
 	case n.nr == unix.SYS_ARCH_PRCTL && s.edition() == stubs.First:
 		n.proceed()
+	case n.nr == unix.SYS_ARCH_PRCTL && !tracee.AnybodyOverrides():
+		later(func() { s.answerStartInTurn(n) })
 	case n.nr == unix.SYS_ARCH_PRCTL:
 		var answered bool
 		if answering.try(func() { answered = s.answerStartAtOnce(n) }); !answered {

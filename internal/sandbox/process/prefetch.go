@@ -1,14 +1,16 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
-	"golang.org/x/sync/errgroup"
 )
 
 // A sandbox that has never been restored has no working set, and one that ran on a warm host has learnt little. So
@@ -50,6 +52,9 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 			guesses, room = append(guesses, snapshot.Hint{Memory: int(number) - 1, Ranges: kept}), room-len(kept)
 			mu.Unlock()
 			hints := []snapshot.Hint{{Ranges: guessed}, {Ranges: known.ranges()}}
+			if occasion == Resuming {
+				hints = append(hints, snapshot.Hint{Ranges: fringes(guessed).intersect(mapped).ranges()})
+			}
 			return snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: []snapshot.Blob{blob}}, hints)
 		})
 	}
@@ -65,6 +70,40 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	}
 	err = parts.Wait()
 	return guesses, err
+}
+
+// fringes returns the pages next to the first few runs of guesses. A chunk in which a runtime's objects meet its data does not compress well.
+func fringes(guessed []snapshot.Range) (next pages) {
+	const mostRuns = 4
+	var runs pages
+	for _, r := range guessed {
+		runs = runs.add(span{Start: uint64(r.Offset), End: uint64(r.End())})
+	}
+	runs = runs.coarse(snapshot.SlotSize)
+	slices.SortFunc(runs, func(a, b span) int { return cmp.Compare(b.Size(), a.Size()) })
+	for _, run := range runs[:min(len(runs), mostRuns)] {
+		next = append(next, span{Start: less(run.Start, snapshot.SlotSize), End: run.End + snapshot.SlotSize})
+	}
+	return next.union(nil)
+}
+
+// Scattered returns the pages that a resumed sandbox has written and Prefetch leaves out, if they are few. A fault
+// next to one would wait for the store twice.
+func Scattered(image *Image) (hints []snapshot.Hint) {
+	if len(image.State) == 0 || len(image.State) > largestShared {
+		return nil
+	}
+	planned, err := planOf(image, Resuming)
+	if err != nil {
+		return nil
+	}
+	room := uint64(resumeLoadBudget)
+	for _, p := range planned.state.Processes {
+		if far := planned.layouts[p.Pid].private.intersect(middles(p)); far != nil && far.bytes() <= room {
+			hints, room = append(hints, snapshot.Hint{Memory: int(p.Memory.Own) - 1, Ranges: far.ranges()}), room-far.bytes()
+		}
+	}
+	return hints
 }
 
 // middles returns what lies far from both ends of one of p's areas.
@@ -115,8 +154,10 @@ func (r *restorer) warm(guesses []snapshot.Hint) {
 	hot, hints := map[uint32]pages{}, slices.Concat(r.options.WorkingSet, guesses)
 	for _, p := range r.state.Processes {
 		l, base, own := r.plan.layouts[p.Pid], p.GetMemory().GetBase(), p.GetMemory().GetOwn()
-		hot[base] = hot[base].union(hotPages(hints, base, l.base))
-		hot[own] = hot[own].union(hotPages(hints, own, l.own))
+		ofBase, ofOwn := hotPages(hints, base, l.base), hotPages(hints, own, l.own)
+		hot[base] = hot[base].union(ofBase)
+		hot[own] = hot[own].union(ofOwn)
+		r.hot[p.Pid] = ofBase.union(ofOwn)
 	}
 	for blob, runs := range hot {
 		if len(runs) > 0 {
@@ -153,7 +194,7 @@ func (s *Sandbox) LoadShared(ctx context.Context) {
 	s.mu.Unlock()
 	var loading []<-chan struct{}
 	for _, l := range loads {
-		loading = append(loading, s.memory.Fill(l.source, l.ranges))
+		loading = append(loading, s.memory.FillWhole(l.source, l.ranges))
 	}
 	for _, done := range loading {
 		select {

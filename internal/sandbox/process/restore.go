@@ -82,6 +82,8 @@ type restorer struct {
 	passed  map[uint32]int
 	sources map[uint32]*pager.Source // the shared blobs, by their numbers
 	own     map[int32]*pager.Source  // by pid
+	spaces  map[int32]*pager.Space   // by pid
+	hot     map[int32]pages          // by pid: the working set, known and guessed
 	files   *fds.Restorer
 	disk    stubs.Disk
 	tasks   map[int32]*task  // by pid
@@ -98,7 +100,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		return map[uint64]*os.File{}, nil
 	}
 	r := &restorer{sandbox: s, ctx: ctx, options: options, blobs: image.Memory, tasks: map[int32]*task{},
-		vdsos: map[int32]uint64{}, bearers: map[int32]*tracee.Thread{}}
+		vdsos: map[int32]uint64{}, bearers: map[int32]*tracee.Thread{}, spaces: map[int32]*pager.Space{}, hot: map[int32]pages{}}
 	if r.init, err = tracee.ReadFields(s.init, "status"); err != nil {
 		return nil, err
 	}
@@ -245,6 +247,8 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 			return nil, err
 		}
 	}
+	primed := r.prime()
+	defer func() { _ = primed() }() // after another failure
 	if err := r.eachCrew(r.loadProcesses); err != nil {
 		return nil, err
 	}
@@ -265,7 +269,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	if err := errors.Join(init.flush(), init.scratch.Remove(init.threads[0]), r.ctx.Err()); err != nil {
 		return external, err
 	}
-	if err := errors.Join(r.remember(), r.countUnshared()); err != nil {
+	if err := errors.Join(primed(), r.remember(), r.countUnshared()); err != nil {
 		return external, err
 	}
 	if early && r.options.Overran != nil {

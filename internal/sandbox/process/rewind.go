@@ -15,7 +15,7 @@ import (
 
 // A sandbox's clocks run from the start of its restore, and a time namespace cannot be set once it has a process. But a process
 // with one thread can move to a new one. So a restore does all that is slow, moves its processes, and only then makes their
-// threads and timers. See journal/bug-slow-restore.md.
+// threads and timers. See journal/bugs/slow-restore.md.
 
 // leastRewind spares a quick restore the millisecond that a move takes.
 const leastRewind = 2 * ClockTick

@@ -16,7 +16,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// A program gets its stubs as it starts, with no ptrace and no stop. The filter reports arch_prctl(ARCH_SET_FS), which
+// A program gets its stubs as it starts, with no stop. The filter reports arch_prctl(ARCH_SET_FS), which
 // a program makes once its libraries are mapped, and before it has a second thread or a handler that could fail the call.
 //
 // That takes two notices. At the first we plan the stubs, and put a detour after the call, which maps their pages and makes
@@ -74,6 +74,12 @@ func (all *detours) add(tid int, d *detour) bool {
 	return true
 }
 
+func (all *detours) get(tid int) *detour {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.byThread[tid]
+}
+
 func (all *detours) take(tid int) *detour {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -85,10 +91,10 @@ func (all *detours) take(tid int) *detour {
 	return d
 }
 
-// takeOut reports whether the detour was there. Otherwise its thread is dead, and another has its id.
-func (d *detour) takeOut(read, write func(uint64, []byte) error) bool {
+// isIn reports whether the detour is there. Otherwise its thread is dead, and another has its id.
+func (d *detour) isIn(read func(uint64, []byte) error) bool {
 	present := make([]byte, len(d.code))
-	return read(d.call.ip, present) == nil && bytes.Equal(present, d.code) && write(d.call.ip, d.original) == nil
+	return read(d.call.ip, present) == nil && bytes.Equal(present, d.code)
 }
 
 // undoDetour has a program that is between its two notices begin with the first again.
@@ -96,7 +102,7 @@ func (p *patient) undoDetour(all *detours) {
 	const syscallLength = 2
 	t := p.threads[0]
 	d := all.take(t.TID)
-	if d == nil || !d.takeOut(p.ReadMemory, p.WriteMemory) {
+	if d == nil || !d.isIn(p.ReadMemory) || p.WriteMemory(d.call.ip, d.original) != nil {
 		return
 	}
 	r, a := &t.Regs, d.call.args
@@ -118,32 +124,48 @@ func (s *Sandbox) answerStart(n *notice, searcher *searcher) bool {
 	if err = n.check(); err != nil {
 		return true
 	}
-	d := s.detours.take(tid)
-	if d == nil || !d.takeOut(b.read, b.write) {
-		if d, err = s.planStart(n, searcher); errors.Is(err, errNotSearched) {
-			return false
-		}
-		if d != nil {
-			if b.read(n.ip, d.original) == nil && s.detours.add(tid, d) && b.write(n.ip, d.code) == nil {
+	if d := s.detours.get(tid); d != nil && d.isIn(b.read) {
+		s.finishStart(n, d, b)
+		return true
+	}
+	s.detours.take(tid)
+	d, err := s.planStart(n, searcher)
+	if errors.Is(err, errNotSearched) {
+		return false
+	}
+	if d != nil {
+		err = errors.New("no detour could be made")
+		if b.read(n.ip, d.original) == nil && s.detours.add(tid, d) {
+			if err = s.writeCode(n, b, stubs.Write{Address: n.ip, Data: d.code}); err == nil || d.isIn(b.read) {
 				n.succeed(0) // the call is made at the second notice, so a capture can tell that the program has not begun
 				return true
 			}
-			d, err = nil, errors.New("no detour could be made")
 		}
 	}
-	for i := 0; d != nil && err == nil && i < len(d.plan); i++ {
-		err = b.write(d.plan[i].Address, d.plan[i].Data)
+	n.begin(err)
+	return true
+}
+
+// finishStart answers the second notice.
+func (s *Sandbox) finishStart(n *notice, d *detour, mem memoryFile) {
+	err := s.writeCode(n, mem, append([]stubs.Write{{Address: d.call.ip, Data: d.original}}, d.plan...)...)
+	if err != nil && d.isIn(mem.read) {
+		n.succeed(0) // which leads to this notice again
+		return
 	}
+	s.detours.take(int(n.tid))
+	n.begin(err)
+	for _, giveBack := range d.giveBack {
+		giveBack()
+	}
+}
+
+// begin lets a program start. err says why it has no stubs.
+func (n *notice) begin(err error) {
 	if err != nil && n.check() == nil {
-		slog.Debug("a program starts without stubs", "thread", tid, "error", err)
+		slog.Debug("a program starts without stubs", "thread", n.tid, "error", err)
 	}
 	n.proceed()
-	if d != nil {
-		for _, giveBack := range d.giveBack {
-			giveBack()
-		}
-	}
-	return true
 }
 
 // answerStartAtOnce is answerStart for a receiver.
@@ -158,7 +180,7 @@ func (s *Sandbox) answerStartAtOnce(n *notice) (answered bool) {
 func (s *Sandbox) answerStartInTurn(n *notice) {
 	const interval = 20 * time.Millisecond
 	var answered bool
-	if !s.starting.take(n, func() { answered = s.answerStartAtOnce(n) }) || answered {
+	if !s.takeStart(n, func() { answered = s.answerStartAtOnce(n) }) || answered {
 		return
 	}
 	// The search goes on after a stop, or frequent ones would keep it from ever ending.
@@ -176,7 +198,7 @@ func (s *Sandbox) answerStartInTurn(n *notice) {
 	for ticks := time.Tick(interval); !s.gate.giveWayFor(int(n.tid), n.restart); {
 		select {
 		case <-searched:
-			s.starting.take(n, func() { s.answerStart(n, searcher) })
+			s.takeStart(n, func() { s.answerStart(n, searcher) })
 			return
 		case <-n.ctx.Done():
 			return

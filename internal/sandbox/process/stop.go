@@ -311,23 +311,22 @@ func (st *stopper) nudge(t *thread) bool {
 }
 
 // resume lets every thread carry on, and gives up the gate.
-func (st *stopper) resume() {
-	s := st.sandbox
-	s.gate.leave(func() {
-		_ = st.tracer.Do(func() error {
-			for _, t := range st.threads {
-				if stopped, _ := t.Poll(); stopped && t.status == "" {
-					st.settle(t)
-				}
-				if t.Stopped() {
-					t.sleep.shorten(t.Thread)
-					s.noteSleep(t.TID, t.sleep)
-				}
+func (st *stopper) resume() { st.sandbox.gate.leave(st.release) }
+
+func (st *stopper) release() {
+	_ = st.tracer.Do(func() error {
+		for _, t := range st.threads {
+			if stopped, _ := t.Poll(); stopped && t.status == "" {
+				st.settle(t)
 			}
-			return nil
-		})
-		st.tracer.Close()
+			if t.Stopped() {
+				t.sleep.shorten(t.Thread)
+				st.sandbox.noteSleep(t.TID, t.sleep)
+			}
+		}
+		return nil
 	})
+	st.tracer.Close()
 }
 
 // childrenOf lists the children of one thread.

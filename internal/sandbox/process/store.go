@@ -121,7 +121,7 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 			s.buffered.Release(size)
 			allBuffered.Release(size)
 		}
-		if err := tracee.ReadRanges(space.pid, part, data); err != nil {
+		if err := readScattered(s.ctx, space.pid, part, data); err != nil {
 			release()
 			return err
 		}
@@ -139,13 +139,27 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 	return nil
 }
 
+// readScattered shares out many runs, as each takes a call and the sandbox is stopped.
+func readScattered(ctx context.Context, pid int, where pages, data []byte) error {
+	const runsEach = 64
+	if !tracee.AnybodyOverrides() { // some may be PROT_NONE
+		return tracee.ReadRanges(pid, where, data)
+	}
+	var chores []chore
+	for some := range slices.Chunk(where, runsEach) {
+		into := data[:some.bytes()]
+		chores, data = append(chores, func(context.Context) error { return tracee.ReadRanges(pid, some, into) }), data[len(into):]
+	}
+	return doChores(context.WithoutCancel(ctx), chores)
+}
+
 // writeOffloaded stores the pages of a view that are not in the process.
 func (s *store) writeOffloaded(e *snapshot.BlobEditor, view *pager.View, gathers bool) error {
+	group, ctx := errgroup.WithContext(s.ctx)
 	readers := 3
 	if s.stages() { // they compress too
-		readers = 8
+		readers, ctx = 8, pager.InBulk(ctx)
 	}
-	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(readers)
 	for part := range pages(view.Offloaded).batches(bufferSize, maxIovecs) {
 		group.Go(func() error {

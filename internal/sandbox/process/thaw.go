@@ -69,7 +69,7 @@ func (s *Sandbox) HideFreeze(thaw, missed func(), began time.Time) (rested map[i
 
 // A Freezer stalls a sandbox, and thaws it through HideFreeze. Neither method may wait for a thaw.
 type Freezer interface {
-	PutOffStall() (done func(), ok bool)
+	PutOffFreeze() (done func(), ok bool)
 	Frozen() bool
 }
 
@@ -86,7 +86,7 @@ func (s *Sandbox) enterUnstalled(ctx context.Context, tid int, giveWay func()) (
 		if freezer == nil || closed {
 			return func() {}, true
 		}
-		if done, ok := (*freezer).PutOffStall(); ok {
+		if done, ok := (*freezer).PutOffFreeze(); ok {
 			return done, true
 		}
 		s.gate.leave(func() {})
@@ -102,7 +102,7 @@ func (s *Sandbox) keepThawed(ctx context.Context) (done func(), ok bool) {
 		return func() {}, true
 	}
 	for round := 0; ; round++ {
-		if done, ok := (*freezer).PutOffStall(); ok || (*freezer).Frozen() || tracee.Backoff(ctx, round) != nil {
+		if done, ok := (*freezer).PutOffFreeze(); ok || (*freezer).Frozen() || tracee.Backoff(ctx, round) != nil {
 			return done, ok
 		}
 	}

@@ -17,8 +17,8 @@ var ErrBusy = errors.New("it is being traced with ptrace")
 
 func busy(why string) error { return fmt.Errorf("%w, and %s", ErrBusy, why) }
 
-// A Hold is how a debugger has a thread: stopped for a signal, as at a breakpoint, of which it has been told.
-type Hold struct {
+// A DebuggerStop is how a debugger has a thread: stopped for a signal, as at a breakpoint, of which it has been told.
+type DebuggerStop struct {
 	TID     int32  // in the debugger's pid namespace
 	Options uint32 // which the kernel does not show
 	Siginfo []byte
@@ -95,7 +95,7 @@ func (t *Thread) asleep() (regs unix.PtraceRegs, err error) {
 }
 
 // inspect fills in the signal of a Hold, and returns the thread as the debugger has it. It changes nothing.
-func (d *debugger) inspect(tid int, hold *Hold) (*Thread, error) {
+func (d *debugger) inspect(tid int, hold *DebuggerStop) (*Thread, error) {
 	const debugControl, rseqConfiguration, longMode = 848 + 7*8, 24, 0x33 // the offset of DR7 in struct user
 	if d.hear(unix.WNOWAIT) {
 		return nil, busy("its debugger has yet to hear that it has stopped")
@@ -134,7 +134,7 @@ func (d *debugger) inspect(tid int, hold *Hold) (*Thread, error) {
 
 // TakeFrom stops a thread that the stopped thread from holds, and fills in hold.Siginfo. Unless the thread is then killed,
 // it must go back by GiveBack. After a failure the debugger still has it, unless one of the two was killed.
-func (tr *Tracer) TakeFrom(ctx context.Context, from *Thread, tid int, hold *Hold) (taken *Thread, err error) {
+func (tr *Tracer) TakeFrom(ctx context.Context, from *Thread, tid int, hold *DebuggerStop) (taken *Thread, err error) {
 	err = asDebugger(from, hold.TID, func(d *debugger) error {
 		held, err := d.inspect(tid, hold)
 		if err != nil {
@@ -165,7 +165,7 @@ func (tr *Tracer) rouse(ctx context.Context, was *Thread) (*Thread, error) {
 
 // GiveBack detaches from a thread, and leaves it held by the stopped thread to, with Regs and Mask. If that fails the
 // thread is ours again, and runs on without a debugger when the Tracer is closed.
-func (t *Thread) GiveBack(ctx context.Context, to *Thread, hold *Hold) error {
+func (t *Thread) GiveBack(ctx context.Context, to *Thread, hold *DebuggerStop) error {
 	return asDebugger(to, hold.TID, func(d *debugger) error {
 		status, err := ReadFields(to.TID, "status")
 		if err != nil {

@@ -108,3 +108,6 @@ func (t *Thread) Pending(shared bool) (infos [][]byte, err error) {
 		args.offset += uint64(n)
 	}
 }
+
+// addressOf is for memory that Go does not manage.
+func addressOf(mapped []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&mapped[0]))) }

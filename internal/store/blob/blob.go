@@ -19,7 +19,7 @@ const ToEnd = -1
 // Store holds objects under slash-separated names. A name is only ever given one content, which makes every call
 // safe to repeat. Calls ride out passing faults themselves, until ctx ends or the store has been away for minutes.
 type Store interface {
-	// Put returns once the object is durable. Nobody ever sees a part of it. data must never change afterwards.
+	// Put returns once the object is durable. Nobody ever sees a part of it. It does not keep data.
 	Put(ctx context.Context, name string, data []byte) error
 	// Get returns n bytes from off, or fewer if the object ends first.
 	Get(ctx context.Context, name string, off, n int64) ([]byte, error)
@@ -62,16 +62,24 @@ type Info struct {
 // Credentials that expire come from the machine's or the pod's role, or from a file in AWS's form, and are renewed.
 // With neither those nor a key, they come from the AWS_* variables.
 func Open(ctx context.Context, url string) (Store, error) {
-	scheme, rest, found := strings.Cut(url, "://")
-	switch {
-	case !found:
-		return openDir(url)
-	case scheme == "file":
-		return openDir(rest)
-	case scheme == "s3":
+	if err := CheckURL(url); err != nil {
+		return nil, err
+	} else if rest, ok := strings.CutPrefix(url, "s3://"); ok {
 		return openS3(ctx, rest)
 	}
-	return nil, fmt.Errorf("unknown kind of store %q: use a directory or s3://", scheme)
+	return openDir(strings.TrimPrefix(url, "file://"))
+}
+
+// CheckURL says what is wrong with the form of a store's URL. It asks no server.
+func CheckURL(url string) (err error) {
+	switch scheme, rest, found := strings.Cut(url, "://"); {
+	case !found || scheme == "file":
+	case scheme == "s3":
+		_, err = parseS3(rest)
+	default:
+		err = fmt.Errorf("unknown kind of store %q: use a directory or s3://", scheme)
+	}
+	return err
 }
 
 // Replicated reports whether the store is a service of its own, as opposed to one copy on this machine.

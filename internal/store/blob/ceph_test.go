@@ -3,6 +3,7 @@
 package blob
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -93,6 +94,30 @@ func BenchmarkCeph(b *testing.B) {
 				slices.Sort(ds)
 				b.ReportMetric(ds[len(ds)/2].Seconds()*1000, op+"-p50-ms")
 				b.ReportMetric(ds[len(ds)-1].Seconds()*1000, op+"-max-ms")
+			}
+		})
+	}
+}
+
+// BenchmarkCephDeletes times a round of the collector, in one request and in many.
+func BenchmarkCephDeletes(b *testing.B) {
+	_, url := startCeph(b)
+	s, err := Open(b.Context(), url)
+	check(b, err)
+	data, names := randomBytes(64<<10), make([]string, DeleteBatch)
+	for i := range names {
+		names[i] = fmt.Sprint(i)
+	}
+	for _, mode := range []string{"bulk", "singly"} {
+		b.Run(mode, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				check(b, eachAtOnce(b.Context(), names, func(ctx context.Context, name string) error { return s.Put(ctx, name, data) }))
+				if b.StartTimer(); mode == "bulk" {
+					check(b, DeleteAll(b.Context(), s, names))
+				} else {
+					check(b, eachAtOnce(b.Context(), names, s.Delete))
+				}
 			}
 		})
 	}

@@ -25,9 +25,11 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 		return describe("put", name, err)
 	}
 	defer leave()
+	lent := lend(data)
+	defer lent.end()
 	put := func(withChecksum bool) error {
 		_, err := call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (struct{}, error) {
-			return struct{}{}, s.tryPut(ctx, c, name, data, sum[:], withChecksum)
+			return struct{}{}, s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
 		})
 		return err
 	}
@@ -41,17 +43,22 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 }
 
 // tryPut succeeds only on proof that the store has the bytes. A proxy's own page may have the status 200 too, and even an ETag.
-func (s *s3Store) tryPut(ctx context.Context, c *minio.Core, name string, data, sum []byte, withChecksum bool) error {
+func (s *s3Store) tryPut(ctx context.Context, c *minio.Core, name string, data *loan, sum []byte, withChecksum bool) error {
 	opts := minio.PutObjectOptions{DisableContentSha256: true}
 	var digest, checksum string
 	if !s.isExpress {
 		digest = base64.StdEncoding.EncodeToString(sum)
 	}
 	if withChecksum {
-		checksum = minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()
+		if err := data.use(func(data []byte) error {
+			checksum = minio.ChecksumCRC32C.ChecksumBytes(data).Encoded()
+			return nil
+		}); err != nil {
+			return err
+		}
 		opts.UserMetadata = map[string]string{minio.ChecksumCRC32C.Key(): checksum}
 	}
-	info, err := c.PutObject(ctx, s.bucket, name, &watchedReader{ctx: ctx, body: bytes.NewReader(data)}, int64(len(data)), digest, "", opts)
+	info, err := c.PutObject(ctx, s.bucket, name, &watchedReader{ctx: ctx, body: data.reader()}, data.size, digest, "", opts)
 	if withChecksum && minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
 		return fmt.Errorf("%w: %w", errRejected, err)
 	}
@@ -65,13 +72,15 @@ func (s *s3Store) tryPut(ctx context.Context, c *minio.Core, name string, data, 
 }
 
 // confirm reads an object back. Its error is never final, as the write is to be tried again.
-func (s *s3Store) confirm(ctx context.Context, c *minio.Core, name string, data []byte) error {
-	got, _, err := s.read(ctx, c, name, 0, int64(len(data))+1)
+func (s *s3Store) confirm(ctx context.Context, c *minio.Core, name string, data *loan) error {
+	got, _, err := s.read(ctx, c, name, 0, data.size+1)
 	if err != nil {
 		return fmt.Errorf("the write was acknowledged, and reading it back gave: %s", err.Error())
 	}
-	if !bytes.Equal(got, data) {
-		return errors.New("the write was acknowledged, and other bytes were read back")
-	}
-	return nil
+	return data.use(func(data []byte) error {
+		if !bytes.Equal(got, data) {
+			return errors.New("the write was acknowledged, and other bytes were read back")
+		}
+		return nil
+	})
 }

@@ -18,6 +18,8 @@ const (
 	mostRuns, mostRunPacks = 1024, 1024
 	// wideReads is how many reads of over maxRequest are made at once, unless somebody waits for them.
 	wideReads = 8
+	// leastWorth is a gap that costs even a nearby store less than half of what another request does.
+	leastWorth = 256 << 10
 )
 
 type readerKey struct{}
@@ -31,8 +33,8 @@ func ForReader(ctx context.Context, thread uint32) context.Context {
 type run struct {
 	misses int
 	last   time.Time
-	// byPack counts them. It is negative for a pack that has been fetched.
-	byPack map[pack.ID]int64
+	// byPack counts them, for each pack.Size of a pack. It is negative for what has been fetched.
+	byPack map[span]int64
 }
 
 type runs struct {
@@ -41,7 +43,7 @@ type runs struct {
 }
 
 // note counts a miss, at which a request is worth that many bytes. It reports whether the reader is on a run, and whether to fetch the pack.
-func (rs *runs) note(reader uint32, id pack.ID, worth int64) (running, fetch bool) {
+func (rs *runs) note(reader uint32, whole span, worth int64) (running, fetch bool) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r := rs.byReader[reader]
@@ -49,45 +51,53 @@ func (rs *runs) note(reader uint32, id pack.ID, worth int64) (running, fetch boo
 		if rs.byReader == nil || len(rs.byReader) >= mostRuns {
 			rs.byReader = map[uint32]*run{}
 		}
-		r = &run{byPack: map[pack.ID]int64{}}
+		r = &run{byPack: map[span]int64{}}
 		rs.byReader[reader] = r
 	}
 	r.misses++
 	r.last = time.Now()
-	if r.byPack[id] >= 0 {
-		r.byPack[id]++
+	if r.byPack[whole] >= 0 {
+		r.byPack[whole]++
 	}
 	running = r.misses >= leastRun
-	if fetch = running && r.byPack[id]*worth >= pack.Size; fetch {
-		r.byPack[id] = -1
+	if fetch = running && r.byPack[whole]*worth >= pack.Size; fetch {
+		r.byPack[whole] = -1
 	}
 	return running, fetch
 }
 
 // noteMiss is for a read that has just had to start a flight.
-func (c *Cache) noteMiss(ctx context.Context, id pack.ID) {
+func (c *Cache) noteMiss(ctx context.Context, at pack.Location) {
 	reader, known := ctx.Value(readerKey{}).(uint32)
 	if !known {
 		return
 	}
-	switch running, fetch := c.runs.note(reader, id, c.distance.worth()); {
+	from := int64(at.Offset) / pack.Size * pack.Size
+	whole := span{at.Pack, from, from + pack.Size}
+	switch running, fetch := c.runs.note(reader, whole, c.distance.worth()); {
 	case fetch && c.mirror.hasRoom():
-		whole := span{id, 0, pack.Size}
 		c.flights.mu.Lock()
 		defer c.flights.mu.Unlock()
 		if c.flights.findLocked(whole) == nil {
 			c.startWideLocked(whole)
 		}
 	case running:
-		c.measure(id) // peers may have served all the misses
+		c.measure(at.Pack) // peers may have served all the misses
 	}
 }
 
 // PrefetchAround starts a Prefetch that saves requests with whatever lies between the chunks, as far as the store's distance makes that pay.
 func (c *Cache) PrefetchAround(refs []pack.Ref) {
+	if !c.mirror.hasRoom() {
+		return
+	}
 	worth := c.distance.worth()
 	c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
-		for _, s := range bridge(coalesce(missing), worth) {
+		spans := coalesce(missing)
+		if worth > 0 || !c.viaPeers(missing[0].Pack) {
+			spans = bridge(spans, max(worth, leastWorth))
+		}
+		for _, s := range spans {
 			if s.size() > maxRequest {
 				c.startWideLocked(s)
 			} else {
@@ -98,10 +108,10 @@ func (c *Cache) PrefetchAround(refs []pack.Ref) {
 	})
 }
 
-// bridge joins those of one pack's spans, which are in order, that are at most gap apart.
+// bridge joins those of one pack's spans, which are in order, that are at most gap apart, up to pack.Size.
 func bridge(spans []span, gap int64) (joined []span) {
 	for _, s := range spans {
-		if last := len(joined) - 1; last >= 0 && s.from-joined[last].to <= gap {
+		if last := len(joined) - 1; last >= 0 && s.from-joined[last].to <= gap && s.to-joined[last].from <= pack.Size {
 			joined[last].to = max(joined[last].to, s.to)
 		} else {
 			joined = append(joined, s)

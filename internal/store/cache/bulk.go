@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -18,29 +17,17 @@ const diskGap = 32 << 10
 // A reader of fewChunks or less that has had only a part of one will probably be back for the rest.
 const fewChunks = 3
 
-// buffers keep bulk reads from making garbage, which would double the heap of whoever serves them.
-// Most reads are small, and many wait at once.
-var buffers, smallBuffers sync.Pool
-
-const smallBuffer = 128 << 10
-
-func borrow(size int64) (buf []byte, free func()) {
-	pool, room := &buffers, pagecache.Room(maxRequest)
-	if size <= smallBuffer {
-		pool, room = &smallBuffers, smallBuffer
-	}
-	kept, ok := pool.Get().(*[]byte)
-	if !ok {
-		kept = new(make([]byte, room))
-	}
-	return (*kept)[:size], func() { pool.Put(kept) }
-}
+func borrow(size int64) (buf []byte, free func()) { return pagecache.Borrow(int(size)) }
 
 // Each gives use the chunk of each ref, in any order and only for the length of the call. It makes few reads. The
 // chunks are taken to be on their way into memory elsewhere, so what comes from disk leaves nothing in the page cache.
 func (c *Cache) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte) (partly bool)) error {
 	b := &bulk{Cache: c, refs: refs, use: use, done: make([]bool, len(refs))}
-	if missing := b.readLocal(); len(missing) > 1 && c.Load(ctx, missing) == nil { // a failure shows below
+	b.readLocal()
+	if ctx.Value(passingKey{}) != nil {
+		b.readPassing(ctx)
+	}
+	if missing := b.missing(); len(missing) > 1 && c.Load(ctx, missing) == nil { // a failure shows below
 		b.readLocal()
 	}
 	return b.readRest(ctx)
@@ -86,8 +73,8 @@ func (b *bulk) give(i int, data []byte) (partly bool) {
 	return b.use(i, data)
 }
 
-// readLocal gives out the chunks that are at hand, and returns the others' refs.
-func (b *bulk) readLocal() (missing []pack.Ref) {
+// readLocal gives out the chunks that are at hand.
+func (b *bulk) readLocal() {
 	for i, ref := range b.refs {
 		if b.done[i] {
 			continue
@@ -106,6 +93,10 @@ func (b *bulk) readLocal() (missing []pack.Ref) {
 		b.readPack(wanted[:n])
 		wanted = wanted[n:]
 	}
+}
+
+// missing returns the refs of the chunks that have not been given out.
+func (b *bulk) missing() (missing []pack.Ref) {
 	for i, ref := range b.refs {
 		if !b.done[i] {
 			missing = append(missing, ref)
@@ -134,29 +125,39 @@ func (b *bulk) readPack(wanted []int) {
 	room, freeRoom := borrow(0)
 	defer freeRoom()
 	for len(wanted) > 0 {
-		s, n := recordOf(b.refs[wanted[0]]), 1
-		for ; n < len(wanted); n++ {
-			next := recordOf(b.refs[wanted[n]])
-			if next.from > s.to+diskGap || next.to-s.from > maxRequest {
-				break
-			}
-			s.to = max(s.to, next.to)
-		}
+		s, n := b.nextSpan(wanted, maxRequest)
 		buf, free := borrow(pagecache.Room(s.size()))
 		records, _ := pagecache.ReadOnce(f, buf, s.from, s.size()) // what is missing is read again, and reported then
-		var data []byte
-		for k, i := range wanted[:n] {
-			if at := recordOf(b.refs[i]); at.to-s.from > int64(len(records)) {
-				data = nil
-			} else if k == 0 || b.refs[i] != b.refs[wanted[k-1]] {
-				data = b.unpack(b.refs[i], records[at.from-s.from:at.to-s.from], room)
-			}
-			if data != nil && b.give(i, data) && len(b.refs) <= fewChunks && !id.IsScratch() {
-				b.memory.Set(key{Ref: b.refs[i]}, entry{data: bytes.Clone(data), weight: len(data)})
-			}
-		}
+		b.giveRecords(wanted[:n], s, records, room)
 		free()
 		wanted = wanted[n:]
+	}
+}
+
+// nextSpan returns one read of at most that many bytes, and how many of the first wanted chunks it has. They are in order.
+func (b *bulk) nextSpan(wanted []int, most int64) (s span, n int) {
+	for s, n = recordOf(b.refs[wanted[0]]), 1; n < len(wanted); n++ {
+		next := recordOf(b.refs[wanted[n]])
+		if next.pack != s.pack || next.from > s.to+diskGap || next.to-s.from > most {
+			break
+		}
+		s.to = max(s.to, next.to)
+	}
+	return s, n
+}
+
+// giveRecords gives out those of the wanted chunks that are whole in what was read of s.
+func (b *bulk) giveRecords(wanted []int, s span, records, room []byte) {
+	var data []byte
+	for k, i := range wanted {
+		if at := recordOf(b.refs[i]); at.to-s.from > int64(len(records)) {
+			data = nil
+		} else if k == 0 || b.refs[i] != b.refs[wanted[k-1]] {
+			data = b.unpack(b.refs[i], records[at.from-s.from:at.to-s.from], room)
+		}
+		if data != nil && b.give(i, data) && len(b.refs) <= fewChunks && !s.pack.IsScratch() {
+			b.memory.Set(key{Ref: b.refs[i]}, entry{data: bytes.Clone(data), weight: len(data)})
+		}
 	}
 }
 

@@ -85,6 +85,7 @@ type Cache struct {
 	flights    flights
 	storeReads storeReads
 	peers      peers
+	kept       kept
 	needed     needed
 	damage     damage
 	distance   distance
@@ -131,6 +132,7 @@ func New(cfg Config) (*Cache, error) {
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}
+	c.kept = kept{sweeps: make(chan struct{}, keptSweeps), keepers: map[pack.ID]keeper{}}
 	c.peers.init(memoryBytes)
 	return c, nil
 }
@@ -218,7 +220,7 @@ func (c *Cache) read(ctx context.Context, ref pack.Ref) ([]byte, error) {
 			}
 		}
 		f = c.start(recordOf(ref), withLead(ref), nil)
-		c.noteMiss(ctx, ref.Pack)
+		c.noteMiss(ctx, ref.Location)
 	}
 	for bad := 0; ; f = c.start(recordOf(ref), recordOf(ref), &ref) {
 		f.promote()

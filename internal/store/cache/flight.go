@@ -163,16 +163,18 @@ func (c *Cache) fly(f *flight) {
 		defer func() { <-c.prefetchSlots }()
 	case <-f.urgent:
 	}
+	prepared := c.mirror.prepare(f.pack)
 	if f.doubted != nil {
-		f.data, f.err = c.readStoreIn(blob.WithCheck(context.Background(), func(record []byte) bool {
+		f.data, f.err = c.readStoreOrKept(blob.WithCheck(context.Background(), func(record []byte) bool {
 			_, err := chunk.Decode(f.doubted.Hash, bytes.Clone(record))
 			return err == nil
-		}), f.span)
+		}), f)
 	} else if f.wide {
-		f.data, f.err = c.readStore(f.span)
+		f.data, f.err = c.readStoreOrKept(context.Background(), f)
 	} else if f.data, f.fromPeers = c.readPeers(f.span); !f.fromPeers {
-		f.data, f.err = c.readStore(f.span)
+		f.data, f.err = c.readStoreOrKept(context.Background(), f)
 	}
+	prepared(f.err == nil)
 	if f.err != nil || c.mirror.write(f.pack, f.from, f.data) {
 		c.flights.remove(f)
 	} else {

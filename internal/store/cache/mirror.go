@@ -122,6 +122,20 @@ func (m *mirror) touch(id pack.ID) {
 	}
 }
 
+// prepare makes a pack's file while its bytes are on their way, as that can take as long as they do. done waits for it.
+func (m *mirror) prepare(id pack.ID) (done func(arrived bool)) {
+	if m.dir == "" || unix.Access(m.path(id), unix.F_OK) == nil {
+		return func(bool) {}
+	}
+	made := make(chan bool, 1)
+	go func() { made <- m.hasRoom() && unix.Mknod(m.path(id), unix.S_IFREG|0o600, 0) == nil }()
+	return func(arrived bool) {
+		if <-made && !arrived {
+			_ = os.Remove(m.path(id)) // what others have written there meanwhile is fetched again
+		}
+	}
+}
+
 // write reports whether it kept data.
 func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
 	if !m.hasRoom() {

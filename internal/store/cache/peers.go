@@ -66,7 +66,7 @@ func (p *peers) init(memoryBytes int64) {
 }
 
 // SetPeers names the hosts that serve Handler, this one included, by base URL ("https://host:port"). Hosts that
-// disagree about the list only read a little more. Shared packs are read through peers, and others never are.
+// disagree about the list only read a little more. Shared packs are read through peers, and others only as kept.go says.
 func (c *Cache) SetPeers(urls []string, client *http.Client) {
 	list := make([]peer, len(urls))
 	for i, url := range urls {
@@ -114,7 +114,7 @@ func (p *peers) owner(b block) (url string, client *http.Client) {
 
 // readPeers returns all of s from the owners of its blocks, or false if the store should be asked.
 func (c *Cache) readPeers(s span) ([]byte, bool) {
-	if _, marked := c.peers.marked.GetIfPresent(s.pack); !marked && !s.pack.IsShared() {
+	if !c.viaPeers(s.pack) {
 		return nil, false
 	}
 	if url, _ := c.peers.owner(block{s.pack, s.from / blockSize}); url == "" {
@@ -134,6 +134,12 @@ func (c *Cache) readPeers(s span) ([]byte, bool) {
 		return nil, false
 	}
 	return data, true
+}
+
+// viaPeers reports whether many hosts want a pack, and so ask each other for it.
+func (c *Cache) viaPeers(id pack.ID) bool {
+	_, marked := c.peers.marked.GetIfPresent(id)
+	return marked || id.IsShared()
 }
 
 func (c *Cache) readPeer(ctx context.Context, s span, into []byte) error {
@@ -172,8 +178,12 @@ func (c *Cache) serve(w http.ResponseWriter, r *http.Request) {
 	id, err := pack.Parse(pack.Prefix + query.Get("pack"))
 	from, fromErr := strconv.ParseUint(query.Get("from"), 10, 32)
 	to, toErr := strconv.ParseUint(query.Get("to"), 10, 32)
-	if err != nil || fromErr != nil || toErr != nil || id.IsScratch() || from >= to || from/blockSize != (to-1)/blockSize {
+	if err != nil || fromErr != nil || toErr != nil || id.IsScratch() || from >= to || from/blockSize != (to-1)/blockSize && !query.Has("kept") {
 		http.Error(w, "not a range in one block of a stored pack", http.StatusBadRequest)
+		return
+	}
+	if query.Has("kept") {
+		c.serveKept(w, r, span{id, int64(from), int64(to)})
 		return
 	}
 	start := from - from%blockSize

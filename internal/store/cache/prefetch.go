@@ -59,16 +59,16 @@ func waitAll(ctx context.Context, flights []*flight) error {
 
 // fetch returns flights for those of refs that are not at hand.
 func (c *Cache) fetch(ctx context.Context, refs []pack.Ref) []*flight {
-	var missed []pack.ID
+	var missed []pack.Location
 	flights := c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
-		missed = append(missed, missing[0].Pack)
+		missed = append(missed, missing[0].Location)
 		for _, s := range coalesce(missing) {
 			started = append(started, c.startLocked(s, nil))
 		}
 		return started
 	})
-	for _, id := range missed {
-		c.noteMiss(ctx, id)
+	for _, at := range missed {
+		c.noteMiss(ctx, at)
 	}
 	return flights
 }
@@ -137,4 +137,12 @@ func coalesce(refs []pack.Ref) []span {
 		spans, waste = append(spans, s), 0
 	}
 	return spans
+}
+
+// PrefetchUpTo starts to fetch a manifest, and in the same request what was written just before it. For a small save that is
+// all that it has changed, which a start would otherwise find out one level at a time.
+func (c *Cache) PrefetchUpTo(manifest pack.Ref) {
+	const before = 128 << 10
+	manifest.Lead = min(manifest.Lead+before, manifest.Offset, maxRequest)
+	c.PrefetchAround([]pack.Ref{manifest})
 }

@@ -46,7 +46,7 @@ func TestScratchThatFitsNeitherDiskNorMemoryIsReadFromTheStore(t *testing.T) {
 	}))
 
 	held := []pack.ID{refs[0].Pack}
-	scratch.Hold(held)
+	scratch.Retain(held)
 	must(0, w.Close())
 	if readAll(t, c, refs[:1]); store.open != 1 {
 		t.Errorf("%d uploads are open while a pack is held", store.open)

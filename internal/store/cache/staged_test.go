@@ -55,7 +55,7 @@ func TestAStagedPackThatStaysMovesToTheDiskWhenThatHasRoom(t *testing.T) {
 			refs = append(refs, pack.Ref{Hash: chunk.Sum(data), Location: must(w.Staging().Add(t.Context(), chunk.Sum(data), data))})
 		}
 		held := []pack.ID{refs[0].Pack}
-		scratch.Hold(held)
+		scratch.Retain(held)
 		if err := w.Close(); err != nil {
 			t.Fatal(err)
 		}

@@ -21,7 +21,7 @@ type pacedStore struct {
 
 func (s *pacedStore) Put(_ context.Context, name string, data []byte) error {
 	time.Sleep(s.perMiB * time.Duration(len(data)) >> 20)
-	s.objects.Store(name, data)
+	s.objects.Store(name, bytes.Clone(data))
 	return nil
 }
 

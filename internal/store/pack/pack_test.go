@@ -44,8 +44,8 @@ func TestScratchPackLastsAsLongAsItsUsers(t *testing.T) {
 	w := s.NewWriter()
 	loc := must(w.Add(t.Context(), chunk.Hash{}, []byte("data")))
 	ids := []ID{loc.Pack, {Seq: 1}}
-	s.Hold(ids)
-	s.Hold(ids)
+	s.Retain(ids)
+	s.Retain(ids)
 	if err := errors.Join(w.Close(), w.Close()); err != nil {
 		t.Fatal(err)
 	}
@@ -62,8 +62,8 @@ func TestScratchPackLastsAsLongAsItsUsers(t *testing.T) {
 func TestFailedScratchWriteIsNeverForgotten(t *testing.T) {
 	w := must(OpenScratch(t.TempDir())).NewWriter()
 	must(w.Add(t.Context(), chunk.Hash{}, []byte("data")))
-	w.lanes[0].file.Close()
-	w.lanes[0].file = must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
+	w.openPacks[0].file.Close()
+	w.openPacks[0].file = must(os.OpenFile("/dev/full", os.O_WRONLY, 0))
 	if _, err := w.Add(t.Context(), chunk.Hash{}, []byte("more")); err == nil || w.Flush() == nil || w.Close() == nil {
 		t.Error("a full disk went unreported")
 	}

@@ -22,9 +22,9 @@ import (
 const (
 	// scratchPackSize bounds what one surviving chunk can keep on disk.
 	scratchPackSize = 64 << 20
-	// A writer may use one more file at a time for each laneBytes that it has written, up to scratchLanes.
-	scratchLanes = 8
-	laneBytes    = 2 << 20
+	// A writer may use one more file at a time for each bytesPerOpenPack that it has written, up to maxOpenPacks.
+	maxOpenPacks     = 8
+	bytesPerOpenPack = 2 << 20
 	// checkBytes is how much a writer writes between looks at the disk.
 	checkBytes = 1 << 20
 	// flushBytes is how far each file of a writer that keeps pace may be ahead of the disk.
@@ -83,7 +83,7 @@ func (s *Scratch) Spare(bytes, reserve uint64) {
 }
 
 // SpillMemory is the most that one writer has in memory, if it can spill.
-const SpillMemory = scratchLanes * Size
+const SpillMemory = maxOpenPacks * Size
 
 // AllowMemory sets how much all packs in memory may take.
 func (s *Scratch) AllowMemory(bytes uint64) { s.mostMemory.Store(int64(bytes)) }
@@ -125,8 +125,8 @@ func (s *Scratch) Size(ids []ID) (bytes uint64) {
 // the pages that are written out. Younger ones may well be gone before they need to be.
 func (s *Scratch) DropPages(age time.Duration) { s.sweeper.Sweep(s.dir, age) }
 
-// Hold adds a user to each scratch pack in ids. Somebody, such as its writer, must be holding it already.
-func (s *Scratch) Hold(ids []ID) {
+// Retain adds a user to each scratch pack in ids. Somebody, such as its writer, must be holding it already.
+func (s *Scratch) Retain(ids []ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range ids {
@@ -136,7 +136,7 @@ func (s *Scratch) Hold(ids []ID) {
 	}
 }
 
-// Release undoes one Hold.
+// Release undoes one Retain.
 func (s *Scratch) Release(ids []ID) {
 	unused := map[ID]uint64{}
 	var spent []*spill
@@ -192,15 +192,15 @@ func (s *Scratch) create(id ID, inMemory bool) (*os.File, error) {
 }
 
 // ScratchWriter is a Sink whose chunks can be read as soon as Add returns. It holds the packs that it makes until
-// Close, so Hold the packs of what it wrote before that.
+// Close, so Retain the packs of what it wrote before that.
 //
-// Lock order: a lane's mu or staging, opening, mu, Scratch.mu.
+// Lock order: an openPack's mu or staging, opening, mu, Scratch.mu.
 type ScratchWriter struct {
-	scratch *Scratch
-	upload  UploadID
-	effort  chunk.Effort
-	lanes   [scratchLanes]lane
-	bytes   atomic.Int64
+	scratch   *Scratch
+	upload    UploadID
+	effort    chunk.Effort
+	openPacks [maxOpenPacks]openPack
+	bytes     atomic.Int64
 
 	keepsPace   bool
 	usesReserve bool
@@ -218,9 +218,9 @@ type ScratchWriter struct {
 	err   error
 }
 
-// lane is a pack being written. The kernel takes writes to one file in turn, and those who wait there spin, so a
+// openPack is a pack being written. The kernel takes writes to one file in turn, and those who wait there spin, so a
 // large capture writes several files and waits in Go.
-type lane struct {
+type openPack struct {
 	mu       sync.Mutex
 	file     *os.File
 	id       ID
@@ -259,7 +259,7 @@ func (w *ScratchWriter) Add(ctx context.Context, _ chunk.Hash, data []byte) (Loc
 	data = *record
 	w.adding.Add(1)
 	defer w.adding.Add(-1)
-	l := w.lockLane()
+	l := w.lockOpenPack()
 	defer l.mu.Unlock()
 	err := w.write(ctx, l, data)
 	if w.usesReserve && !l.inMemory && (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) {
@@ -277,8 +277,8 @@ func (w *ScratchWriter) Add(ctx context.Context, _ chunk.Hash, data []byte) (Loc
 	return loc, nil
 }
 
-// write appends data to a locked lane.
-func (w *ScratchWriter) write(ctx context.Context, l *lane, data []byte) error {
+// write appends data to a locked openPack.
+func (w *ScratchWriter) write(ctx context.Context, l *openPack, data []byte) error {
 	if l.file != nil && l.inMemory && w.scratch.store != nil && int(l.size)+len(data) > Size {
 		if err := w.note(w.closePack(l)); err != nil {
 			return err
@@ -319,20 +319,20 @@ func (s *Scratch) writeToMemory(file *os.File, data []byte) (err error) {
 	return err
 }
 
-func (w *ScratchWriter) lockLane() *lane {
-	open := min(1+int(w.bytes.Load()/laneBytes), scratchLanes)
+func (w *ScratchWriter) lockOpenPack() *openPack {
+	open := min(1+int(w.bytes.Load()/bytesPerOpenPack), maxOpenPacks)
 	for i := range open {
-		if w.lanes[i].mu.TryLock() {
-			return &w.lanes[i]
+		if w.openPacks[i].mu.TryLock() {
+			return &w.openPacks[i]
 		}
 	}
-	l := &w.lanes[rand.N(open)]
+	l := &w.openPacks[rand.N(open)]
 	l.mu.Lock()
 	return l
 }
 
-// nextPack gives a locked lane a new file.
-func (w *ScratchWriter) nextPack(l *lane, inMemory bool) error {
+// nextPack gives a locked openPack a new file.
+func (w *ScratchWriter) nextPack(l *openPack, inMemory bool) error {
 	if err := w.note(w.closePack(l)); err != nil {
 		return err
 	}
@@ -354,12 +354,12 @@ func (w *ScratchWriter) newPackID() ID {
 	defer w.mu.Unlock()
 	id := ID{w.upload, scratchBit | uint32(len(w.packs))}
 	w.packs = append(w.packs, id)
-	w.scratch.Hold([]ID{id})
+	w.scratch.Retain([]ID{id})
 	return id
 }
 
-// closePack closes the file of a locked lane, if it has one.
-func (w *ScratchWriter) closePack(l *lane) error {
+// closePack closes the file of a locked openPack, if it has one.
+func (w *ScratchWriter) closePack(l *openPack) error {
 	if l.file == nil {
 		return nil
 	}
@@ -398,8 +398,8 @@ func (w *ScratchWriter) Flush() (err error) {
 	w.staging.Lock()
 	w.closeStagedLocked()
 	w.staging.Unlock()
-	for i := range w.lanes {
-		l := &w.lanes[i]
+	for i := range w.openPacks {
+		l := &w.openPacks[i]
 		l.mu.Lock()
 		err = w.note(w.closePack(l))
 		l.mu.Unlock()

@@ -69,9 +69,14 @@ func (s Staging) Add(ctx context.Context, hash chunk.Hash, data []byte) (Locatio
 
 var leastStaged = sync.OnceValue(func() int64 { return debug.SetMemoryLimit(-1) / stagedShare })
 
-func (s *Scratch) mayStage() bool {
-	return s.blocks.bytes() < min(max(s.mostMemory.Load(), leastStaged()), mostStaged)
+func (s *Scratch) stagingRoom() int64 {
+	return min(max(s.mostMemory.Load(), leastStaged()), mostStaged)
 }
+
+func (s *Scratch) mayStage() bool { return s.blocks.bytes() < s.stagingRoom() }
+
+// HasRoomToStage reports whether staged packs have under three quarters of the memory that they may.
+func (s *Scratch) HasRoomToStage() bool { return s.blocks.bytes() < s.stagingRoom()/4*3 }
 
 func (w *ScratchWriter) closeStagedLocked() {
 	if p := w.staged; p != nil {

@@ -50,7 +50,7 @@ type Uploader struct {
 	stored   map[ID]bool
 }
 
-// NewUploader returns an uploader for an upload that is open in the ledger. keep, if not nil, is given each pack.
+// NewUploader returns an uploader for an upload that is open in the ledger. keep, if not nil, is lent each pack.
 func NewUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
 	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1), unstored: map[ID][]byte{}, stored: map[ID]bool{}}
 	u.ctx, u.fail = context.WithCancelCause(context.Background())
@@ -66,6 +66,9 @@ func NewSharedUploader(store blob.Store, upload UploadID, keep func(ID, []byte))
 
 // Grow lets a large upload make large packs, which are not kept: a cloud's store limits requests, and not bytes. Call it before any Add.
 func (u *Uploader) Grow() { u.grows = true }
+
+// IsQuick reports whether the store has taken the last pack quickly. It is false before the first.
+func (u *Uploader) IsQuick() bool { return u.quick.Load() }
 
 // Add implements Sink.
 func (u *Uploader) Add(ctx context.Context, _ chunk.Hash, data []byte) (Location, error) {
@@ -112,7 +115,25 @@ func (u *Uploader) beginPackLocked() {
 	if u.limit = Size; u.grows && written >= growAfter && u.quick.Load() {
 		u.limit = LargeSize
 	}
-	u.open = append(make([]byte, 0, min(2*written, int64(u.limit))), header...) // most uploads are small
+	room := min(2*written, int64(u.limit)) // most uploads are small
+	if pool := u.poolFor(int(room)); pool != nil {
+		if spare, ok := pool.Get().(*[]byte); ok {
+			u.open = append((*spare)[:0], header...)
+			return
+		}
+	}
+	u.open = append(make([]byte, 0, room), header...)
+}
+
+// sparePacks has the buffers of packs that are stored, by capacity. New ones would be cleared, faulted in and collected.
+var sparePacks = map[int]*sync.Pool{Size: {}, LargeSize: {}}
+
+// poolFor returns nil for a buffer that is not used again.
+func (u *Uploader) poolFor(capacity int) *sync.Pool {
+	if !u.grows {
+		return nil
+	}
+	return sparePacks[capacity]
 }
 
 func (u *Uploader) openPackLocked() ID { return ID{u.upload, u.kind | uint32(len(u.puts))} }
@@ -156,9 +177,13 @@ func (u *Uploader) put(id ID, data []byte) chan struct{} {
 		}
 		u.quick.Store(time.Since(began) <= quickPut*time.Duration(max(len(data), Size))/Size)
 		u.mu.Lock()
-		defer u.mu.Unlock()
 		delete(u.unstored, id)
 		u.stored[id] = true
+		u.mu.Unlock()
+		if pool := u.poolFor(cap(data)); pool != nil {
+			kept.Wait()
+			pool.Put(&data)
+		}
 	}()
 	return done
 }

@@ -126,6 +126,7 @@ func totalBytes(links []link) (n int64) {
 type Pages struct {
 	links  []link
 	firsts []string // a lower bound on the names in each
+	shift  uint64
 }
 
 // Pages reads the list of a directory's pages.
@@ -138,9 +139,9 @@ func (t Tree) Pages(ctx context.Context, r Reader) (Pages, error) {
 		return Pages{}, err
 	}
 	if n.kind == kindPages {
-		return Pages{n.links, n.firsts}, nil
+		return Pages{n.links, n.firsts, t.shift}, nil
 	}
-	return Pages{[]link{t.root}, []string{""}}, nil
+	return Pages{[]link{t.root}, []string{""}, t.shift}, nil
 }
 
 // Len returns the number of pages.
@@ -164,7 +165,7 @@ func (p Pages) Read(ctx context.Context, r Reader, i int) ([]Entry, error) {
 	if n.entries[0].Name < p.firsts[i] || i+1 < len(p.firsts) && n.entries[len(n.entries)-1].Name >= p.firsts[i+1] {
 		return nil, corrupt("the directory with page %s is out of order", p.links[i].Hash)
 	}
-	return slices.Clip(n.entries), nil
+	return n.shiftedEntries(p.shift), nil
 }
 
 // From reads the pages in turn, from the one numbered first. An error is the last thing that it yields.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -78,10 +79,11 @@ type node struct {
 	hints   []Hint
 
 	manifest *manifestBody
-	extents  []extent // kindExtents and kindBuffered
-	indexes  []int    // kindBranch and kindBuffered: of each child, whose links come first
-	entries  []Entry  // kindEntries
-	firsts   []string // kindPages: the first name under each link
+	extents  []extent                    // kindExtents and kindBuffered
+	indexes  []int                       // kindBranch and kindBuffered: of each child, whose links come first
+	entries  []Entry                     // kindEntries
+	firsts   []string                    // kindPages: the first name under each link
+	shifted  atomic.Pointer[shiftedPage] // the only part that changes
 }
 
 func load(ctx context.Context, r Reader, l link) (*node, error) {

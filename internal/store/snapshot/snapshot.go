@@ -152,6 +152,15 @@ func Open(ctx context.Context, r Reader, root Root) (*Manifest, error) {
 	return OpenGuarded(ctx, r, root, func() error { return nil })
 }
 
+// OpenFiles is Open for the files alone.
+func OpenFiles(ctx context.Context, r Reader, root Root) (Tree, error) {
+	n, err := loadKind(ctx, r, root.link(), kindManifest)
+	if err != nil {
+		return Tree{}, err
+	}
+	return n.manifest.files, nil
+}
+
 // largeState is far more state than ordinary programs have.
 const largeState = 4 << 20
 

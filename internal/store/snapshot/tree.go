@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -29,6 +30,8 @@ type Tree struct {
 	root link
 	summary
 	self string // an encoded Entry, or empty
+	// shift is added to the inode numbers in its nodes (graft.go). The summary has it already.
+	shift uint64
 }
 
 // summary tells of all entries below a directory, so that a disk can be set up without reading any.
@@ -56,7 +59,7 @@ func (s summary) HasLinks() bool { return s.hasLinks }
 
 func (e *encoder) tree(t Tree) {
 	if e.optionalLink(t.root); !t.IsEmpty() {
-		e.uint(t.maxIno, uint64(t.maxFileSize), bit(t.hasXattrs), bit(t.hasLinks))
+		e.uint(t.maxIno, uint64(t.maxFileSize), bit(t.hasXattrs), t.shift<<1|bit(t.hasLinks))
 	}
 	e.string(t.self)
 }
@@ -64,7 +67,9 @@ func (e *encoder) tree(t Tree) {
 func (d *decoder) tree() Tree {
 	t := Tree{root: d.optionalLink()}
 	if !t.IsEmpty() {
-		t.summary = summary{d.uint(math.MaxUint64), int64(d.uint(MaxBlobSize)), d.uint(1) == 1, d.uint(1) == 1}
+		t.summary = summary{d.uint(math.MaxUint64), int64(d.uint(MaxBlobSize)), d.uint(1) == 1, false}
+		shiftAndLinks := d.uint(math.MaxUint32)
+		t.shift, t.hasLinks = shiftAndLinks>>1, shiftAndLinks&1 == 1
 	}
 	if t.self = d.string(); t.self != "" {
 		self := &decoder{rest: []byte(t.self)}
@@ -93,8 +98,17 @@ func (t Tree) Self() Entry {
 	return e
 }
 
-// Ref identifies the directory's entries together with where they are stored. It is zero if there are none.
+// Ref is where the directory is stored. It is zero if that is empty.
 func (t Tree) Ref() pack.Ref { return t.root.Ref }
+
+// A TreeKey identifies a directory's entries together with where they are stored.
+type TreeKey struct {
+	ref   pack.Ref
+	shift uint64
+}
+
+// Key is zero if there are none.
+func (t Tree) Key() TreeKey { return TreeKey{t.root.Ref, t.shift} }
 
 // Entry is one name in a directory. Hard links are entries with the same Ino.
 type Entry struct {
@@ -115,10 +129,14 @@ type Entry struct {
 
 // Hash identifies the tree wherever it is stored.
 func (t Tree) Hash() chunk.Hash {
-	if t.self == "" {
-		return t.root.Hash
+	hash := t.root.Hash
+	if t.shift != 0 {
+		hash = chunk.Sum(append(binary.AppendUvarint(nil, t.shift), hash[:]...))
 	}
-	return chunk.Sum(append(t.root.Hash[:], t.self...))
+	if t.self == "" {
+		return hash
+	}
+	return chunk.Sum(append(hash[:], t.self...))
 }
 
 // IsEmpty reports whether the directory has no entries.

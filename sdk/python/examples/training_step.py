@@ -19,8 +19,8 @@ while True:
 """
 
 
-async def prepare(yard: AsyncClient, run: dict[str, str], secret: int) -> AsyncSnapshot:
-    async with await yard.create("base", labels=run) as box:
+async def prepare(yard: AsyncClient, secret: int) -> AsyncSnapshot:
+    async with await yard.create("base") as box:
         await box.write("/task/game.py", GAME)
         await box.start(f"python3 /task/game.py {secret}")
         await box.exec("until grep -q :1B58 /proc/net/tcp; do sleep 0.02; done", timeout=60)
@@ -48,22 +48,20 @@ class Rollout:
 
 
 async def main() -> None:
-    run = {"run": uuid.uuid4().hex[:8]}
-    async with AsyncClient() as yard:
-        snapshots = await asyncio.gather(*(prepare(yard, run, secret) for secret in (42, 101)))
+    # All that is made in the run goes when it ends. If this process dies, the cluster sees to that.
+    async with AsyncClient() as yard, yard.run(uuid.uuid4().hex[:8], lease=600) as run:
+        snapshots = await asyncio.gather(*(prepare(yard, secret) for secret in (42, 101)))
         forks = await asyncio.gather(*(snapshot.fork(GROUP) for snapshot in snapshots))
         groups = [[Rollout(box, 8 * i) for i, box in enumerate(boxes)] for boxes in forks]
         rollouts = [rollout for group in groups for rollout in group]
         await asyncio.gather(*(rollout.play(2) for rollout in rollouts))
 
-        print(f"Preempted: paused {len(await yard.pause(labels=run))} rollouts")
-        await yard.resume(labels=run)
+        print(f"Preempted: paused {len(await yard.pause(labels=run.labels))} rollouts")
+        await yard.resume(labels=run.labels)
 
         await asyncio.gather(*(rollout.play(8) for rollout in rollouts))
         for task, group in enumerate(groups):
             print(f"Task {task}: {sum(r.solved for r in group)} of {GROUP} solved, in {[r.turns for r in group]} turns")
-        await yard.destroy(labels=run)
-        await asyncio.gather(*(snapshot.delete() for snapshot in snapshots))
 
 
 if __name__ == "__main__":

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shlex
-import socket
 import subprocess
 import tempfile
 import time
@@ -12,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from known_bugs import pytest_runtest_makereport  # noqa: F401
+from ports import reserve_address
 
 from forkyard import AsyncClient, Client
 
@@ -78,8 +78,7 @@ def gateway_flags():
 def second_gateway(cluster, gateway_flags):
     """Yields its URL."""
     pid = (cluster / "gateway.pid").read_text().strip()
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    address = reserve_address()
     argv = [word for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] if "--e2b-allow" not in word]
     with subprocess.Popen([*argv, "--listen", address, *gateway_flags]) as gateway:
         try:

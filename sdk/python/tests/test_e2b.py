@@ -564,3 +564,21 @@ async def test_async_sdk():
         await sandbox.commands.run("touch new")
         assert (await events.get()).name == "new"
         await watch.stop()
+
+
+def test_the_root_is_listed_in_depth(sandbox):
+    assert {"/dev", "/etc/passwd"} <= {entry.path for entry in sandbox.files.list("/", depth=2)}
+
+
+def test_a_sandbox_knows_its_id(sandbox):
+    assert sandbox.commands.run("echo $E2B_SANDBOX $E2B_SANDBOX_ID").stdout == f"true {sandbox.sandbox_id}\n"
+
+
+def test_one_who_connects_late_gets_the_exit_code(sandbox):
+    command = sandbox.commands.run("exit 3", background=True)
+    command.disconnect()
+    while sandbox.commands.list():
+        time.sleep(0.05)
+    with pytest.raises(e2b.CommandExitException) as caught:
+        sandbox.commands.connect(command.pid).wait()
+    assert caught.value.exit_code == 3

@@ -9,7 +9,9 @@ import pytest
     ("name", "expected"),
     [
         ("training_step", ["paused 32 rollouts", "Task 0: 16 of 16 solved", "Task 1: 16 of 16 solved"]),
+        ("grading", ["[... 6888882 bytes left out ...]", "Reward 1", "ended with: echo true >grade.sh"]),
         ("tree_search", ["only: ['triple', 'triple', 'double', 'add four']"]),
+        ("docker_trainer", ["Rewards: [False, True, False]"]),
         ("swe_agent", ["Before: exit status 1", "+    return sum(values) / len(values)", "After: exit status 0"]),
     ],
 )

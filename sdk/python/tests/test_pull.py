@@ -103,6 +103,15 @@ async def test_a_name_keeps_its_content_until_it_is_deleted(yard, registry, labe
     assert await version() == b"2"
 
 
+async def test_the_manifest_names_what_was_pulled_after_its_tag_has_moved(yard, registry, labels):
+    reference = registry.push("recorded", layer(version=b"1"))
+    (pulled,) = await (await yard.prefetch([reference])).wait()
+    registry.push("recorded", layer(version=b"2"))
+    assert [image.manifest for image in await yard.images() if image.name == reference] == [pulled.manifest]
+    box = await yard.create(f"{registry.address}/recorded@{pulled.manifest}", labels=labels)
+    assert await box.read("/version") == b"1"
+
+
 async def test_a_cut_layer_is_resumed_and_a_long_pull_costs_no_patience(registry, labels, yard):
     data = os.urandom(3 * MIB)
     reference, blob, times = registry.push("cut", layer(data=data)), digest(layer(data=data)), []
@@ -186,3 +195,18 @@ def test_the_command_line_pulls_a_list(registry, logins, tmp_path):
     done = subprocess.run(argv, input="sesame\n", capture_output=True, text=True)
     assert sorted(done.stdout.split()) == references
     assert done.returncode and "/typo" in done.stderr and "1 of 4" in done.stderr
+
+
+def test_docker_pulls_what_it_runs(registry, urls, logins, tmp_path):
+    registry.push("hub/library/for-docker", layer(where=b"mirror"))
+    private = registry.push("private-for-docker", layer(where=b"private"))
+    host = subprocess.check_output([BINARY, "docker-host"], text=True).strip()
+
+    def docker(*args):
+        return subprocess.run(["docker", "--config", tmp_path, "-H", host, *args], capture_output=True, text=True)
+
+    assert "mirror" in docker("cp", docker("create", "for-docker:v1", "true").stdout.strip() + ":/where", "-").stdout
+    logins.write_text("{}")
+    assert docker("pull", private).returncode == 1
+    (tmp_path / "config.json").write_text(json.dumps({"auths": {registry.address: {"auth": BASIC}}}))
+    assert "Downloaded" in docker("pull", private).stdout

@@ -143,6 +143,8 @@ type Sandbox struct {
 	FromBackup    bool     `protobuf:"varint,74,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
 	Lapsed        bool     `protobuf:"varint,65,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	AskedAt       int64    `protobuf:"varint,50,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// The names of the labels that have been set since its fork.
+	OwnLabels     []string `protobuf:"bytes,150,rep,name=own_labels,json=ownLabels,proto3" json:"own_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *Sandbox) GetAskedAt() int64 {
 		return x.AskedAt
 	}
 	return 0
+}
+
+func (x *Sandbox) GetOwnLabels() []string {
+	if x != nil {
+		return x.OwnLabels
+	}
+	return nil
 }
 
 // Group holds the records of up to 32 siblings. What they have in common is stored once.
@@ -817,6 +826,84 @@ func (x *Pending) GetAborted() bool {
 	return false
 }
 
+// Run is a lease on all that has one label.
+type Run struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Renewed int64                  `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	LeaseNs int64                  `protobuf:"varint,3,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
+	KeepNs  int64                  `protobuf:"varint,4,opt,name=keep_ns,json=keepNs,proto3" json:"keep_ns,omitempty"`
+	// A janitor has begun to remove it, so it cannot be renewed.
+	Ending        bool `protobuf:"varint,5,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Run) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Run) GetRenewed() int64 {
+	if x != nil {
+		return x.Renewed
+	}
+	return 0
+}
+
+func (x *Run) GetLeaseNs() int64 {
+	if x != nil {
+		return x.LeaseNs
+	}
+	return 0
+}
+
+func (x *Run) GetKeepNs() int64 {
+	if x != nil {
+		return x.KeepNs
+	}
+	return 0
+}
+
+func (x *Run) GetEnding() bool {
+	if x != nil {
+		return x.Ending
+	}
+	return false
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -835,7 +922,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +934,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +947,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetName() string {
@@ -938,7 +1025,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1037,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1050,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lane) GetBatch() uint64 {
@@ -997,7 +1084,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1096,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1109,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mark) GetCount() uint64 {
@@ -1051,7 +1138,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1150,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1163,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reservation) GetUnsaved() uint64 {
@@ -1111,7 +1198,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1210,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_recordpb_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1223,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Usage) GetStored() uint64 {
@@ -1164,7 +1251,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xba\a\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xda\a\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -1199,7 +1286,9 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\vfrom_backup\x18J \x01(\bR\n" +
 	"fromBackup\x12\x16\n" +
 	"\x06lapsed\x18A \x01(\bR\x06lapsed\x12\x19\n" +
-	"\basked_at\x182 \x01(\x03R\aaskedAt\x1a9\n" +
+	"\basked_at\x182 \x01(\x03R\aaskedAt\x12\x1e\n" +
+	"\n" +
+	"own_labels\x18\x96\x01 \x03(\tR\townLabels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\bQ\x10R\"y\n" +
@@ -1242,7 +1331,13 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\bgiven_up\x18\x06 \x01(\bR\agivenUp\"Q\n" +
 	"\aPending\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x18\n" +
-	"\aaborted\x18\x02 \x01(\bR\aaborted\"\xd3\x01\n" +
+	"\aaborted\x18\x02 \x01(\bR\aaborted\"\x7f\n" +
+	"\x03Run\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\arenewed\x18\x02 \x01(\x03R\arenewed\x12\x19\n" +
+	"\blease_ns\x18\x03 \x01(\x03R\aleaseNs\x12\x17\n" +
+	"\akeep_ns\x18\x04 \x01(\x03R\x06keepNs\x12\x16\n" +
+	"\x06ending\x18\x05 \x01(\bR\x06ending\"\xd3\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -1283,7 +1378,7 @@ func file_internal_ledger_internal_recordpb_record_proto_rawDescGZIP() []byte {
 	return file_internal_ledger_internal_recordpb_record_proto_rawDescData
 }
 
-var file_internal_ledger_internal_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_ledger_internal_recordpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_ledger_internal_recordpb_record_proto_goTypes = []any{
 	(*Root)(nil),        // 0: forkyard.ledger.v1.Root
 	(*Sandbox)(nil),     // 1: forkyard.ledger.v1.Sandbox
@@ -1292,31 +1387,32 @@ var file_internal_ledger_internal_recordpb_record_proto_goTypes = []any{
 	(*Snapshot)(nil),    // 4: forkyard.ledger.v1.Snapshot
 	(*Family)(nil),      // 5: forkyard.ledger.v1.Family
 	(*Pending)(nil),     // 6: forkyard.ledger.v1.Pending
-	(*Member)(nil),      // 7: forkyard.ledger.v1.Member
-	(*Lane)(nil),        // 8: forkyard.ledger.v1.Lane
-	(*Mark)(nil),        // 9: forkyard.ledger.v1.Mark
-	(*Reservation)(nil), // 10: forkyard.ledger.v1.Reservation
-	(*Usage)(nil),       // 11: forkyard.ledger.v1.Usage
-	nil,                 // 12: forkyard.ledger.v1.Sandbox.LabelsEntry
-	nil,                 // 13: forkyard.ledger.v1.Snapshot.LabelsEntry
-	nil,                 // 14: forkyard.ledger.v1.Usage.CountedEntry
-	(*api.Spec)(nil),    // 15: forkyard.v1.Spec
-	(*api.Failure)(nil), // 16: forkyard.v1.Failure
-	(*api.Saved)(nil),   // 17: forkyard.v1.Saved
+	(*Run)(nil),         // 7: forkyard.ledger.v1.Run
+	(*Member)(nil),      // 8: forkyard.ledger.v1.Member
+	(*Lane)(nil),        // 9: forkyard.ledger.v1.Lane
+	(*Mark)(nil),        // 10: forkyard.ledger.v1.Mark
+	(*Reservation)(nil), // 11: forkyard.ledger.v1.Reservation
+	(*Usage)(nil),       // 12: forkyard.ledger.v1.Usage
+	nil,                 // 13: forkyard.ledger.v1.Sandbox.LabelsEntry
+	nil,                 // 14: forkyard.ledger.v1.Snapshot.LabelsEntry
+	nil,                 // 15: forkyard.ledger.v1.Usage.CountedEntry
+	(*api.Spec)(nil),    // 16: forkyard.v1.Spec
+	(*api.Failure)(nil), // 17: forkyard.v1.Failure
+	(*api.Saved)(nil),   // 18: forkyard.v1.Saved
 }
 var file_internal_ledger_internal_recordpb_record_proto_depIdxs = []int32{
 	0,  // 0: forkyard.ledger.v1.Sandbox.root:type_name -> forkyard.ledger.v1.Root
-	15, // 1: forkyard.ledger.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	12, // 2: forkyard.ledger.v1.Sandbox.labels:type_name -> forkyard.ledger.v1.Sandbox.LabelsEntry
-	16, // 3: forkyard.ledger.v1.Sandbox.failed:type_name -> forkyard.v1.Failure
-	17, // 4: forkyard.ledger.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	16, // 1: forkyard.ledger.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	13, // 2: forkyard.ledger.v1.Sandbox.labels:type_name -> forkyard.ledger.v1.Sandbox.LabelsEntry
+	17, // 3: forkyard.ledger.v1.Sandbox.failed:type_name -> forkyard.v1.Failure
+	18, // 4: forkyard.ledger.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
 	0,  // 5: forkyard.ledger.v1.Sibling.root:type_name -> forkyard.ledger.v1.Root
-	17, // 6: forkyard.ledger.v1.Sibling.saved:type_name -> forkyard.v1.Saved
+	18, // 6: forkyard.ledger.v1.Sibling.saved:type_name -> forkyard.v1.Saved
 	0,  // 7: forkyard.ledger.v1.Snapshot.root:type_name -> forkyard.ledger.v1.Root
-	15, // 8: forkyard.ledger.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	13, // 9: forkyard.ledger.v1.Snapshot.labels:type_name -> forkyard.ledger.v1.Snapshot.LabelsEntry
+	16, // 8: forkyard.ledger.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	14, // 9: forkyard.ledger.v1.Snapshot.labels:type_name -> forkyard.ledger.v1.Snapshot.LabelsEntry
 	0,  // 10: forkyard.ledger.v1.Pending.root:type_name -> forkyard.ledger.v1.Root
-	14, // 11: forkyard.ledger.v1.Usage.counted:type_name -> forkyard.ledger.v1.Usage.CountedEntry
+	15, // 11: forkyard.ledger.v1.Usage.counted:type_name -> forkyard.ledger.v1.Usage.CountedEntry
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1335,7 +1431,7 @@ func file_internal_ledger_internal_recordpb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_recordpb_record_proto_rawDesc), len(file_internal_ledger_internal_recordpb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,7 +152,7 @@ func StartOn(t testing.TB, f *jail.Factory, d *Disk, opts jail.Options) *Jail {
 	defer unix.Close(root)
 	j := &Jail{exits: map[int]chan unix.WaitStatus{}}
 	opts.Root, opts.Owner = root, d.owner
-	opts.OnExit = func(pid int, status unix.WaitStatus) {
+	opts.OnExit = func(pid int, status unix.WaitStatus, _ jail.Usage) {
 		select {
 		case j.exit(pid) <- status:
 		default: // an earlier orphan had this pid

@@ -43,7 +43,7 @@ func validate(s *State, blobs int) (err error) {
 		// The daemon reads and writes these, so they must not be just any file.
 		f := file(end.File)
 		pipe, ok := f.GetKind().(*File_Pipe)
-		check(ok && int(pipe.Pipe) < len(s.Pipes) && s.Pipes[pipe.Pipe].Fifo == nil || f.GetTerminal().GetMaster(), "host end")
+		check(ok && int(pipe.Pipe) < len(s.Pipes) && s.Pipes[pipe.Pipe].Fifo == nil || f.GetTerminal().GetMaster() || f.GetTcp() != nil, "host end")
 	}
 	for _, ghost := range s.Ghosts {
 		blob(ghost.Blob)

@@ -9,7 +9,7 @@ import (
 // The kernel writes its own numbers into mountinfo, maps, locks and fdinfo, and find, lsof and fuser compare those with
 // what stat says. So when code that is shown constant numbers has opened one, its stub puts a translated copy in the
 // descriptor's place. If there is nothing to translate, or anything fails, the descriptor stays as the kernel gave it.
-// A process's own maps are left alone, as runtimes read them at every start. journal/bug-fdinfo-numbers.md has the alternatives.
+// A process's own maps are left alone, as runtimes read them at every start. journal/bugs/fdinfo-numbers.md has the alternatives.
 
 // textRoutines follow the others in a Template's pages, whose stubs call these in their place. They pass on most calls.
 // Neither a capture nor a restore knows of them.

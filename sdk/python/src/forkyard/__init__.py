@@ -21,8 +21,11 @@ from .errors import (
 )
 from .ports import AsyncForward
 from .prefetch import AsyncPrefetch
+from .run import AsyncRun
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot
-from .sync import Client, Command, Forward, Group, Prefetch, Sandbox, Snapshot
+from .services import Service
+from .shell import AsyncShell
+from .sync import Client, Command, Forward, Group, Prefetch, Run, Sandbox, Shell, Snapshot
 from .types import (
     Change,
     Collected,
@@ -54,7 +57,9 @@ __all__ = [
     "AsyncForward",
     "AsyncGroup",
     "AsyncPrefetch",
+    "AsyncRun",
     "AsyncSandbox",
+    "AsyncShell",
     "AsyncSnapshot",
     "Change",
     "Client",
@@ -85,10 +90,13 @@ __all__ = [
     "Prefetch",
     "Refused",
     "Result",
+    "Run",
     "Sandbox",
     "SandboxInfo",
     "SandboxLost",
     "Saved",
+    "Service",
+    "Shell",
     "Snapshot",
     "SnapshotInfo",
     "Spec",

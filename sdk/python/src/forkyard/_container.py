@@ -49,13 +49,12 @@ _HEAD_START = 2
 _LABEL_PREPARED = "forkyard.prepared"
 _LABEL_SOURCE = "forkyard.prepared.sandbox"
 #: A job that dies leaves its sandboxes and snapshots for this many seconds.
-_LIFE = 24 * 3600
+LIFE = 24 * 3600
 #: A process forks a snapshot for this long before it checks the task's files and image again.
 _REMEMBERED = 600
 _QUEUE = 600
 #: The errors that a sandbox can bring on itself. All others are faults of the cluster.
 _OWN_ERRORS = (AlreadyExists, CommandTimeout, Invalid, LimitExceeded, NotFound, OutOfMemory)
-_STDIN_PIECE = 4 << 20
 _KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
 _JOB_BEGAN_NS = time.time_ns()
 #: Times that are a millisecond apart still differ, and a day takes under a tenth of a second.
@@ -104,6 +103,7 @@ class Container:
     memory_mb: int | None = None
     disk_mb: int | None = None
     network: Egress = False
+    services: Mapping[str, str] = field(default_factory=dict)
     #: This takes the place of the image's, and turns that off if it has no script. The task's comes after either.
     healthcheck: Healthcheck | None = None
     task_healthcheck: Healthcheck | None = None
@@ -133,6 +133,8 @@ class Trial:
         self._sharing, self._timed_from = 0.0, time.monotonic()
         self._was_cancelled = False
         self._first_epoch = 0
+        #: Where its commands start, once it has.
+        self.workdir = ""
         #: When all its files had been made, in nanoseconds.
         self._made_ns = 0
 
@@ -158,6 +160,15 @@ class Trial:
         argv, checks = await self._startup()
         if argv and not checks:
             await self._start_unchecked(argv)
+        self._begin_timing()
+
+    async def restore(self, snapshot: str) -> None:
+        """Starts the sandbox as a fork of that snapshot."""
+        await self._fork_from(snapshot)
+        await self._startup()
+        self._begin_timing()
+
+    def _begin_timing(self) -> None:
         self._delays = self.yard._transport.delays = Delays()  # no time limit has run so far
         self._sharing, self._timed_from = 0.0, time.monotonic()
 
@@ -177,11 +188,14 @@ class Trial:
                 snapshot = await self._find_or_prepare(key, image, prepare)
                 _prepared[key] = snapshot, time.monotonic() + _REMEMBERED
         try:
-            labels = {**self._labels, _LABEL_PREPARED: "", _LABEL_SOURCE: ""}
-            (self.box,) = await self.yard.snapshot(snapshot).fork(labels=labels, ttl=_LIFE, queue=_QUEUE)
+            await self._fork_from(snapshot)
         except NotFound:
             _prepared.pop(key, None)
             raise
+
+    async def _fork_from(self, snapshot: str) -> None:
+        labels, services = {**self._labels, _LABEL_PREPARED: "", _LABEL_SOURCE: ""}, self.container.services
+        (self.box,) = await self.yard.snapshot(snapshot).fork(labels=labels, ttl=LIFE, queue=_QUEUE, services=services)
 
     async def _build(self, task: str, no_cache: bool) -> tuple[str, str]:
         """Returns the image's name, and what identifies its content."""
@@ -204,7 +218,7 @@ class Trial:
             if found.labels.get(_LABEL_SOURCE) == found.sandbox and found.expires and found.expires > needed_until:
                 return found.id
         await self._prepare(image, prepare)
-        snapshot = await self.box.snapshot(labels={**label, _LABEL_SOURCE: self.box.id}, ttl=_LIFE)
+        snapshot = await self.box.snapshot(labels={**label, _LABEL_SOURCE: self.box.id}, ttl=LIFE)
         await self.box.destroy()
         return snapshot.id
 
@@ -213,7 +227,7 @@ class Trial:
         self.box = await self.yard.create(
             image[0],
             labels=self._labels,
-            ttl=_LIFE,
+            ttl=LIFE,
             queue=_QUEUE,
             cpus=c.cpus,
             memory_mb=c.memory_mb,
@@ -221,6 +235,7 @@ class Trial:
             user=c.user,
             cwd=c.workdir,
             network=c.network,
+            services=c.services,
         )
         if c.workdir:
             await self.box.mkdir(c.workdir)
@@ -237,6 +252,7 @@ class Trial:
         """Returns what the container runs, unless that only idles, and the checks that say when it is ready."""
         info = await self.box.info()
         c, image, self._first_epoch = self.container, info.spec.startup, info.epoch
+        self.workdir = info.spec.workdir
         if c.entrypoint is None:
             argv = [*image.entrypoint, *(image.cmd if c.command is None else c.command)]
         else:
@@ -248,7 +264,7 @@ class Trial:
 
     async def _run_entrypoint(self, argv: list[str]) -> AsyncCommand:
         """Docker has no limit on a container's log. Only the end of it is kept."""
-        return await self.box._start(_command(argv, None, b"", self.container.env, None, None, maxOutput=1 << 62))
+        return await self.box._start(_command(argv) | {"env": dict(self.container.env), "maxOutput": 1 << 62})
 
     async def _start_unchecked(self, argv: list[str]) -> None:
         """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
@@ -313,6 +329,11 @@ class Trial:
         """Says that a time limit of the framework has passed. The next call checks whose fault that was."""
         self._was_cancelled = True
 
+    async def kill_overdue(self, command: str) -> None:
+        """Kills a command whose call has been cancelled, once it is known whose fault that was."""
+        async with self.guarded() as box:
+            await box.command(command).kill()
+
     async def _check_exists(self, error: NotFound) -> None:
         try:
             await self.box.info()
@@ -365,21 +386,27 @@ class Trial:
         user: str | None = None,
         timeout: float | None = None,
         max_output: int | None = None,
+        key: str | None = None,
     ) -> Result:
         """Runs a command as `docker exec` would: a program that is killed or cannot start has an exit code.
 
         It raises faults, CommandTimeout, and LimitExceeded if `max_output` is given.
         """
         env = {**self.container.env, **(env or {})}
+        return await self.as_docker(
+            lambda box: box.exec(
+                command, stdin=stdin, key=key, env=env, cwd=cwd, user=user, timeout=timeout, max_output=max_output
+            ),
+            max_output,
+        )
+
+    async def as_docker(
+        self, call: Callable[[AsyncSandbox], Awaitable[Result]], max_output: int | None = None
+    ) -> Result:
+        """Is `exec` for any call that gives a command's result."""
         try:
             async with self.guarded() as box:
-                if len(stdin) <= _STDIN_PIECE:
-                    result = await box.exec(
-                        command, stdin=stdin, env=env, cwd=cwd, user=user, timeout=timeout, max_output=max_output
-                    )
-                else:
-                    started = await box.start(command, env=env, cwd=cwd, user=user, timeout=timeout, keep_stdin=True)
-                    result, _ = await asyncio.gather(started.wait(), _feed(started, stdin))
+                result = await call(box)
         except (OutOfMemory, LimitExceeded) as error:
             if max_output and isinstance(error, LimitExceeded):
                 raise
@@ -389,12 +416,6 @@ class Trial:
             return Result(_NO_PROGRAM if missing else _CANNOT_RUN, b"", f"{error}\n".encode())
         self._count_result(result)
         return result
-
-
-async def _feed(command: AsyncCommand, data: bytes) -> None:
-    with contextlib.suppress(Invalid):  # it has ended, or closed its input
-        for at in range(0, len(data), _STDIN_PIECE):
-            await command.send(data[at : at + _STDIN_PIECE], close=at + _STDIN_PIECE >= len(data))
 
 
 def _describe_files(directory: Path | None) -> str:

@@ -1,4 +1,4 @@
-"""Connect calls in JSON over HTTP/1.1, repeated until their outcome is known."""
+"""Connect calls in JSON, repeated until their outcome is known."""
 
 from __future__ import annotations
 
@@ -16,25 +16,29 @@ import struct
 import sys
 import time
 import urllib.parse
-import uuid
 import warnings
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 
 from . import _wire
-from ._gateway import BROKEN, Gateway
+from ._gateway import BROKEN, Gateway, Response
 from ._wire import Message
 from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
+_AnyTry = TypeVar("_AnyTry", bound="_Try")
 _ENVELOPE = struct.Struct(">BI")
 _END_OF_STREAM = 2
+_STREAM_TYPE = "application/connect+json"
+_decode = json.JSONDecoder().raw_decode
 _SHUN_SECONDS = 10
 #: How long `close` waits for calls that were given up to be undone.
 _CLOSE_PATIENCE = 3
+#: By default a call is repeated for so many seconds, after up to so many without etcd.
+_PATIENCE, _ETCD_PATIENCE = 90.0, 600.0
 _USER_TIMEOUT_MS = 15_000
 #: Only the sandbox knows whether these have happened, and a refusal to resume it does not ask.
 _CHANGES = {
@@ -65,7 +69,7 @@ _WARNING = "Forkyard-Warning"
 
 def new_key() -> str:
     # Not from `random`: trainers seed that alike in every process.
-    return uuid.uuid4().hex
+    return os.urandom(16).hex()
 
 
 def _frame(message: Message) -> bytes:
@@ -111,7 +115,7 @@ class Settings:
     urls: str
     ca: str | None
     plain_http: bool
-    patience: float
+    patience: float | None
     max_connections: int
 
 
@@ -138,21 +142,26 @@ class Attempts:
 
     _jitter = random.SystemRandom()
 
-    def __init__(self, patience: float, delays: Delays | None) -> None:
-        self._patience = patience
+    def __init__(self, patience: float | None, delays: Delays | None) -> None:
+        self._patience, self._etcd_patience = (_PATIENCE, _ETCD_PATIENCE) if patience is None else (patience, 0.0)
         self._delays = delays
         self.progressed()
 
     def progressed(self) -> None:
-        self._since: float | None = None
+        self._first: float | None = None
+        self._since = 0.0
         self._backoff = 0.02
 
     async def failed(self, error: Unavailable) -> None:
         """Waits until it is time for the next try, or raises error."""
         now = time.monotonic()
-        # A hold is no outage: the caller has asked for it.
-        self._since = None if error._on_hold else self._since or now
-        if self._since is not None and now - self._since >= self._patience:
+        if self._first is None:
+            self._first = self._since = now
+        if error._on_hold:  # no outage: the caller has asked for it
+            self._first = None
+        elif error._etcd_away and now - self._first < self._etcd_patience:
+            self._since = now
+        elif now - self._since >= self._patience:
             raise error
         pause = max(error.retry_after, self._backoff * self._jitter.uniform(0.5, 1))
         if self._delays and error._own:
@@ -205,7 +214,7 @@ class Transport:
         for job in self.jobs:
             job.cancel()
         while self._gateways:
-            self._gateways.popitem()[1].close()
+            await self._gateways.popitem()[1].close()
         for websocket in self._websockets:  # closing waits for what they have yet to send
             _wait_for_reader(websocket.get_extra_info("socket"), _USER_TIMEOUT_MS)
         while self._sessions:
@@ -213,6 +222,10 @@ class Transport:
 
     def attempts(self) -> Attempts:
         return Attempts(self.settings.patience, self.delays)
+
+    def _credentials(self) -> tuple[Settings, str]:
+        """Returns what another transport to the same cluster is made of."""
+        return self.settings, self.api_key
 
     async def call(self, method: str, request: Message, *, slow: float = 0, undo: str = "") -> Message:
         """Makes a unary call. It may be silent for `slow` seconds more than others.
@@ -223,7 +236,8 @@ class Transport:
         try:
             while True:
                 try:
-                    async with self._post(method, "application/json", body, slow, _sandbox_of(request)) as response:
+                    with _Try(self, request) as attempt:
+                        response = await attempt.post(method, "application/json", body, slow)
                         answer: Message = json.loads(await response.read())
                         return answer
                 except Unavailable as error:
@@ -258,18 +272,10 @@ class Transport:
         self, method: str, request: Message | AsyncIterator[Message], *, slow: float = 0
     ) -> AsyncGenerator[Message, None]:
         """Makes one try at a streaming call. Only the caller knows how to carry on from the middle of it."""
-        body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
-        async with self._post(method, "application/connect+json", body, slow, _sandbox_of(request)) as response:
-            while True:
-                flags, size = _ENVELOPE.unpack(await response.content.readexactly(_ENVELOPE.size))
-                message = json.loads(await response.content.readexactly(size))
-                if flags & _END_OF_STREAM:
-                    break
-                yield message
-            await response.content.read()  # so that the connection can be used again
-        _warn_of(message.get("metadata", {}).get(_WARNING, ()))
-        if "error" in message:
-            raise _wire.error(message["error"])
+        with Stream(self, method, request, slow) as stream:
+            while await stream.fill():
+                while (message := stream.take()) is not None:
+                    yield message
 
     async def websocket(self, path: str) -> aiohttp.ClientWebSocketResponse:
         """Opens a WebSocket, in as many tries as there are gateways."""
@@ -291,35 +297,6 @@ class Transport:
             self._shun(url)
             raise Unavailable(f"{url}: {error or type(error).__name__}") from error
 
-    @contextlib.asynccontextmanager
-    async def _post(
-        self, method: str, kind: str, body: Any, slow: float, sandbox: str
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
-        url = self._pick()
-        probe = f"{url}/reach/{sandbox}" if sandbox else f"{url}/healthz"
-        timing = asyncio.create_task(self._time_answers(probe, self.delays)) if self.delays else None
-        try:
-            gateway, pool = self._gateway(url), "slow" if slow >= VERY_SLOW else _POOLS.get(method, "")
-            response = await gateway.post(pool, method, kind, body, self.silence + slow)
-            try:
-                # A gateway that has lost etcd says for how long to ask the others.
-                if (seconds := response.headers.get("Retry-After", "")).isdecimal():
-                    self._shun(url, int(seconds))
-                _warn_of(response.headers.getall(f"Trailer-{_WARNING}", ()))
-                if response.status != 200:
-                    raise await _refusal(response)
-                yield response
-            finally:
-                gateway.release(response)
-        except aiohttp.ClientConnectorCertificateError as error:
-            raise Unauthenticated(f"{error}; FORKYARD_CA names the file of a private authority") from error
-        except BROKEN as error:
-            self._shun(url)
-            raise Unavailable(f"{url}: {error or type(error).__name__}") from error
-        finally:
-            if timing:
-                timing.cancel()
-
     async def _time_answers(self, probe: str, delays: Delays) -> None:
         while True:
             await asyncio.sleep(delays.PROMPT)
@@ -335,6 +312,8 @@ class Transport:
         self._shunned_until[url] = time.monotonic() + min(seconds, _SHUN_SECONDS)
 
     def _pick(self) -> str:
+        if len(self._urls) == 1:
+            return self._urls[0]
         now = time.monotonic()
         urls = [url for url in self._urls if self._shunned_until[url] < now] or self._urls
         self._turn += 1
@@ -367,12 +346,105 @@ class Transport:
         return aiohttp.ClientSession(connector=connector, headers=self._headers)
 
 
+class _Try:
+    """One try of a call, at one gateway. Whatever breaks within `with` becomes Unavailable."""
+
+    __slots__ = ("_transport", "_url", "_gateway", "_response", "_timing")
+
+    def __init__(self, transport: Transport, request: Message | AsyncIterator[Message]) -> None:
+        self._transport, self._url = transport, transport._pick()
+        self._response: Response | None = None
+        self._timing: asyncio.Task[None] | None = None
+        if transport.delays:
+            path = f"/reach/{sandbox}" if (sandbox := _sandbox_of(request)) else "/healthz"
+            self._timing = asyncio.create_task(transport._time_answers(self._url + path, transport.delays))
+
+    def __enter__(self: _AnyTry) -> _AnyTry:
+        return self
+
+    async def post(self, method: str, kind: str, body: Any, slow: float) -> Response:
+        transport, pool = self._transport, "slow" if slow >= VERY_SLOW else _POOLS.get(method, "")
+        self._gateway = transport._gateway(self._url)
+        response = await self._gateway.post(pool, f"/forkyard.v1.{method}", kind, body, transport.silence + slow)
+        self._response = response
+        # A gateway that has lost etcd says for how long to ask the others.
+        if (seconds := response.headers.get("Retry-After", "")).isdecimal():
+            transport._shun(self._url, int(seconds))
+        if trailers := response.headers.getall(f"Trailer-{_WARNING}", ()):
+            _warn_of(trailers)
+        if response.status != 200:
+            raise await _refusal(response)
+        return response
+
+    def close(self) -> None:
+        if self._timing:
+            self._timing.cancel()
+        if self._response:
+            self._gateway.release(self._response)
+        self._timing = self._response = None
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        self.close()
+        if isinstance(error, aiohttp.ClientConnectorCertificateError):
+            raise Unauthenticated(f"{error}; FORKYARD_CA names the file of a private authority") from error
+        if isinstance(error, BROKEN):
+            self._transport._shun(self._url)
+            raise Unavailable(f"{self._url}: {error or type(error).__name__}") from error
+
+
+class Stream(_Try):
+    """One try of a streaming call, which the first `fill` makes."""
+
+    __slots__ = ("_method", "_body", "_slow", "_data", "_trailer")
+
+    def __init__(
+        self, transport: Transport, method: str, request: Message | AsyncIterator[Message], slow: float = 0
+    ) -> None:
+        self._body = _frame(request) if isinstance(request, dict) else (_frame(message) async for message in request)
+        self._method, self._slow, self._data = method, slow, bytearray()
+        self._trailer: Message | None = None
+        super().__init__(transport, request)
+
+    def take(self) -> Message | None:
+        """Returns the next message, if it has come."""
+        if len(data := self._data) < _ENVELOPE.size or self._trailer is not None:
+            return None
+        flags, size = _ENVELOPE.unpack_from(data)
+        if len(data) < (end := _ENVELOPE.size + size):
+            return None
+        message: Message = _decode(data[_ENVELOPE.size : end].decode())[0]
+        del data[:end]
+        if not flags & _END_OF_STREAM:
+            return message
+        self._trailer = message
+        return None
+
+    async def fill(self) -> bool:
+        """Waits for more, once all has been taken. At the end it returns False, or raises the call's error."""
+        try:
+            response = self._response or await self.post(self._method, _STREAM_TYPE, self._body, self._slow)
+            if piece := await response.content.readany():
+                self._data += piece
+                return True
+            if self._trailer is None:
+                raise aiohttp.ClientPayloadError("the answer is cut short")
+        except BROKEN:
+            with self:
+                raise
+        self.close()
+        if "metadata" in self._trailer:
+            _warn_of(self._trailer["metadata"].get(_WARNING, ()))
+        if "error" in self._trailer:
+            raise _wire.error(self._trailer["error"])
+        return False
+
+
 def _sandbox_of(request: Message | AsyncIterator[Message]) -> str:
     return request.get("target", request).get("sandbox", "") if isinstance(request, dict) else ""
 
 
-async def _refusal(response: aiohttp.ClientResponse) -> Exception:
-    text = await response.text(errors="replace")
+async def _refusal(response: Response) -> Exception:
+    text = (await response.read()).decode(errors="replace")
     with contextlib.suppress(ValueError):
         message = json.loads(text)
         if isinstance(message, dict) and isinstance(message.get("code"), str):

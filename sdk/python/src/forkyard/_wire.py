@@ -128,12 +128,16 @@ def result(exit: Message, stdout: bytes, stderr: bytes) -> Result:
         oom_kills=exit.get("oomKills", 0),
         hint=exit.get("hint", ""),
         output_cut=exit.get("outputCut", False),
+        seconds=int(exit.get("timing", {}).get("runUs", 0)) / 1e6,
+        cpu_seconds=int(exit.get("cpuUs", 0)) / 1e6,
+        peak_memory=int(exit.get("peakMemory", 0)),
     )
 
 
 def log(message: Message) -> Log:
     """Converts a CommandLog."""
-    return Log([_log_entry(entry) for entry in message.get("entries", ())], int(message.get("dropped", 0)))
+    entries = [_log_entry(entry) for entry in message.get("entries", ())]
+    return Log(entries, int(message.get("dropped", 0)), message.get("maybePartial", False))
 
 
 def _log_entry(entry: Message) -> LogEntry:
@@ -159,6 +163,7 @@ def failure(message: Message) -> errors.ForkyardError:
     error.salvaged = "salvage" in message
     error._exit = message.get("exit")
     error._on_hold = message.get("onHold", False)
+    error._etcd_away = message.get("etcdAway", False)
     error._own = message.get("own", False)
     return error
 

@@ -13,13 +13,17 @@ from pathlib import Path
 from typing import IO, Any
 
 from . import _copy, _wire
+from ._keys import derived_key, key_or_new
 from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
 from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, NotFound, Unavailable
+from .grafts import Grafts, encode_grafts
 from .prefetch import AsyncPrefetch, Login, pull
+from .run import AsyncRun
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, Uncopied, egress, limits
-from .types import Collected, Image, Outcome, SandboxInfo, SnapshotInfo, Status
+from .services import Services, encode_services
+from .types import Collected, Image, Log, Outcome, SandboxInfo, SnapshotInfo, Status
 
 #: Called with how many sandboxes are done, and how many there are.
 OnProgress = Callable[[int, int], object]
@@ -29,8 +33,11 @@ class AsyncClient(Uncopied):
     """A cluster, named by FORKYARD_URL (gateways, separated by commas), FORKYARD_API_KEY and FORKYARD_CA.
 
     Every call that changes something carries a key. While the cluster is unavailable the call is repeated with
-    that key, for `patience` seconds, so nothing ever happens twice. Each call in flight takes a connection; the
-    process's soft limit on open files is raised to fit `max_connections`, and further calls wait their turn.
+    that key, for `patience` seconds, so nothing ever happens twice. Calls share one connection with each gateway.
+    Those that cannot, such as large writes, take one each; the process's soft limit on open files is raised to fit
+    `max_connections`, and further ones wait their turn.
+
+    By default `patience` is 90, and up to ten minutes without etcd do not count.
 
     The key is not sent to an `http://` URL beyond this machine, unless `plain_http` or FORKYARD_PLAIN_HTTP=1 says so.
 
@@ -48,7 +55,7 @@ class AsyncClient(Uncopied):
         ca: str | None = None,
         # Off, as anybody on the way could read the key. Turn it on where the network itself is encrypted.
         plain_http: bool = False,
-        patience: float = 90,
+        patience: float | None = None,
         max_connections: int = 8192,
     ) -> None:
         url = url or os.environ.get("FORKYARD_URL", "")
@@ -59,11 +66,12 @@ class AsyncClient(Uncopied):
 
     def _use(self, transport: Transport) -> None:
         self._transport = transport
+        self._run_labels: dict[str, str] = {}
         # One handle for each sandbox, so that a resume reaches everyone who holds it.
         self._sandboxes: weakref.WeakValueDictionary[str, AsyncSandbox] = weakref.WeakValueDictionary()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickle, (self._transport.settings,)
+        return _unpickle, (self._transport.settings, self._run_labels)
 
     async def __aenter__(self) -> AsyncClient:
         return self
@@ -83,7 +91,7 @@ class AsyncClient(Uncopied):
         """
         handle = self._sandboxes.setdefault(id, AsyncSandbox(self, id))
         if generation and handle.generation not in (0, generation):
-            return _over(self._transport).sandbox(id, generation=generation)
+            return _over(self._transport, self._run_labels).sandbox(id, generation=generation)
         handle.generation = handle.generation or generation
         return handle
 
@@ -91,10 +99,22 @@ class AsyncClient(Uncopied):
         """Returns a handle, with no call."""
         return AsyncSnapshot(self, id)
 
+    def run(self, name: str, *, lease: float = 600, keep: float | None = None) -> AsyncRun:
+        """Returns a context in which all that this client creates or forks has the label `run=NAME`.
+
+        Leaving it destroys every sandbox and snapshot with that label. They are kept for a trainer that enters it
+        again if an exception is raised, if a client has paused one of them, or if this process is silent for
+        `lease` seconds. The cluster then pauses them all, and removes them after `keep` seconds, a week by default.
+        """
+        return AsyncRun(self, name, lease, keep)
+
     async def create(
         self,
         image: str = "base",
         *,
+        key: str | None = None,
+        files: Grafts | None = None,
+        mounts: Grafts | None = None,
         labels: Strings | None = None,
         ttl: float | None = None,
         cpus: int | None = None,
@@ -109,6 +129,9 @@ class AsyncClient(Uncopied):
         network: Egress | None = None,
         # Off by default: Spec.still_between_calls in api/yard.proto says why.
         still_between_calls: bool | None = None,
+        services: Services | None = None,
+        # Off by default: Spec.save_every in api/yard.proto says why.
+        save_every: float | None = None,
         host: str | None = None,
         queue: float | None = None,
         auth: Login | None = None,
@@ -116,6 +139,11 @@ class AsyncClient(Uncopied):
         """Starts a sandbox from an image. One that the cluster lacks is pulled, if its name begins with a registry.
 
         Args:
+            key: A call with the same key, source, grafts and labels returns the same sandboxes, from any process.
+            files: By path, a snapshot whose file or directory at that path replaces this one's. If it has none
+                there, neither has the sandbox. Nothing is copied, and writes are the sandbox's own.
+            mounts: By path, a snapshot or an `Image` whose whole tree is put there in the same way.
+                Both take `(source, path)` for another part of the source.
             labels: Inherited by its snapshots and their children.
             ttl: Seconds until it is destroyed, unless it is paused.
             cpus: The processors that its programs are shown, 2 by default. It may use more while they are idle.
@@ -126,6 +154,9 @@ class AsyncClient(Uncopied):
             network: True opens egress, and a list opens those addresses, ranges and host names.
                 It is closed by default.
             still_between_calls: Let its processes stand still between calls, so that it can always be parked.
+            services: URLs, or `Service`s, by name. Each is `http://NAME` inside, whatever the network. An open
+                request outlives a pause or a fork, by being sent again; its answer arrives once it is whole.
+            save_every: Save it between calls once it has changed and its last save is that many seconds old.
             host: Overrides placement.
             queue: Seconds to wait for room before raising Refused.
             auth: A user name and a password to pull with, in place of the cluster's.
@@ -139,8 +170,11 @@ class AsyncClient(Uncopied):
             workdir=cwd,
             network=egress(network),
             stillBetweenCalls=still_between_calls,
+            services=encode_services(services),
+            saveEvery=duration(save_every),
         )
-        return (await self._fork({"image": image, "count": 1}, spec, labels, ttl, host, queue))[0]
+        source = present(image=image, count=1, grafts=encode_grafts(files, mounts))
+        return (await self._fork(source, spec, labels, ttl, host, queue, key))[0]
 
     async def pause(
         self,
@@ -176,6 +210,7 @@ class AsyncClient(Uncopied):
         or_files_only: bool = False,
         # Off by default: BatchRequest.salvaged in api/yard.proto says why.
         salvaged: bool = False,
+        services: Services | None = None,
         queue: float | None = None,
         on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
@@ -187,16 +222,33 @@ class AsyncClient(Uncopied):
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
         With `or_files_only`, one whose processes cannot be restored goes on with its files alone, and a warning.
         With `salvaged`, a lost one gets its files as they were when its host crashed, and no processes.
+        `services` says where these now are, for the sandboxes that have them, and open requests go there.
         """
         where = present(host=host, orElsewhere=or_elsewhere, avoid=list(avoid), queue=duration(queue))
-        what = present(orFilesOnly=or_files_only, salvaged=salvaged or None)
+        what = present(orFilesOnly=or_files_only, salvaged=salvaged or None, services=encode_services(services))
         return await self._batch("Resume", ids, labels, on_progress, where | what)
 
     async def destroy(
-        self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None
+        self,
+        ids: Iterable[str] | None = None,
+        *,
+        labels: Strings | None = None,
+        # Off, as a task's snapshot usually outlives its rollouts. Turn it on to clear up after a whole run.
+        snapshots: bool = False,
+        on_progress: OnProgress | None = None,
     ) -> list[Outcome]:
-        """Removes sandboxes. Failures are as in `pause`."""
-        return await self._batch("Destroy", ids, labels, on_progress)
+        """Removes sandboxes, and with `snapshots` those that have the labels too. Failures are as in `pause`."""
+        if snapshots and not labels:
+            raise Invalid("snapshots are deleted with their sandboxes only by labels")
+        outcomes, more = await self._batch("Destroy", ids, labels, on_progress), snapshots
+        while more and labels:
+            more = "more" in await self._transport.call("Yard/DeleteSnapshots", {"labels": dict(labels)})
+        return outcomes
+
+    async def logs(self, *, labels: Strings | None = None, limit: int = 20) -> dict[str, Log]:
+        """Returns, by id and latest first, the logs of up to 200 destroyed sandboxes that had all these labels."""
+        answer = await self._transport.call("Yard/ListLogs", {"labels": dict(labels or {}), "limit": limit})
+        return {past["sandbox"]: _wire.log(past.get("log", {})) for past in answer.get("logs", ())}
 
     async def sandboxes(self, *, labels: Strings | None = None) -> list[SandboxInfo]:
         """Lists the sandboxes that have all these labels."""
@@ -305,19 +357,24 @@ class AsyncClient(Uncopied):
         ttl: float | None,
         host: str | None,
         queue: float | None,
+        key: str | None = None,
     ) -> AsyncGroup:
         if not 0 < source["count"] < 1 << 32:
             raise Invalid(f"cannot fork {source['count']} ways")
+        labels = {**self._run_labels, **(labels or {})}
+        # A fork's key is the whole cluster's, and two runs may well both choose "step-1".
+        scope = [source.get(field) for field in ("snapshot", "image", "grafts")], labels
         request = present(
             **source,
-            key=new_key(),
+            key=new_key() if key is None else derived_key(key_or_new(key), scope),
             spec=spec,
-            labels=dict(labels or {}),
+            labels=labels,
             ttl=duration(ttl),
             host=host,
             queue=duration(queue),
         )
-        answer = await self._transport.call("Yard/Fork", request, slow=queue or 0, undo="Yard/AbandonFork")
+        undo = "Yard/AbandonFork" if key is None else ""  # whoever has the key may ask again
+        answer = await self._transport.call("Yard/Fork", request, slow=queue or 0, undo=undo)
         group = AsyncGroup()
         for child in answer["sandboxes"]:
             group.append(self.sandbox(child["id"]))
@@ -432,12 +489,13 @@ async def _rested(rest: Awaitable[None], due: float) -> bool:
     return True
 
 
-def _over(transport: Transport) -> AsyncClient:
+def _over(transport: Transport, run_labels: dict[str, str]) -> AsyncClient:
     """Returns a client with handles of its own, on another's connections."""
     client = AsyncClient.__new__(AsyncClient)
     client._use(transport)
+    client._run_labels = run_labels
     return client
 
 
-def _unpickle(settings: Settings) -> AsyncClient:
-    return _over(shared_transport(settings))
+def _unpickle(settings: Settings, run_labels: dict[str, str] | None = None) -> AsyncClient:
+    return _over(shared_transport(settings), run_labels or {})

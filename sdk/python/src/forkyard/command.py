@@ -3,26 +3,34 @@
 from __future__ import annotations
 
 import asyncio
-import base64
 import codecs
 import signal
 import time
 import warnings
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
 
-from . import _wire
+from . import _input, _wire
+from ._follower import STREAMS, Follower
+from ._keys import derived_key
 from ._transport import warn_if_untried
 from ._wire import Message
-from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
+from .errors import ForkyardError, Invalid, SandboxLost, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
     from .sandbox import AsyncSandbox
 
 OnText = Callable[[str], object]
-_STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
+
+
+async def _call_back(output: AsyncGenerator[Output, None], callbacks: dict[str, OnText | None]) -> None:
+    decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in STREAMS}
+    async with aclosing(output):
+        async for piece in output:
+            if (callback := callbacks[piece.stream]) and (text := decoders[piece.stream].decode(piece.data)):
+                callback(text)
 
 
 class AsyncCommand:
@@ -36,13 +44,15 @@ class AsyncCommand:
         #: Its process id inside the sandbox, once known.
         self.pid: int | None = None
         self._sandbox = sandbox
-        self._output = {stream: bytearray() for stream in _STREAMS}
+        self._output = {"stdout": bytearray(), "stderr": bytearray()}
         # How much of each was gone before anybody asked for it.
-        self._skipped = dict.fromkeys(_STREAMS, 0)
+        self._skipped = {"stdout": 0, "stderr": 0}
         self._exit: Message | None = None
         # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
         self._generation = 0
         self._made = time.monotonic()
+        # Set once it has started, if somebody waits for that.
+        self._started: asyncio.Event | None = None
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"
@@ -62,6 +72,10 @@ class AsyncCommand:
 
     async def send(self, data: bytes | str = b"", *, close: bool = False) -> None:
         """Writes to its terminal, or to the stdin that `keep_stdin` left open, and then closes that if asked."""
+        data, pieces = _input.split(data)
+        if pieces:
+            async for piece in pieces:
+                await self.send(piece)
         await self._sandbox._call("Guest/Input", command=self.id, data=_wire.encode(data), close=close)
 
     async def kill(self, signal: int = signal.SIGKILL) -> None:
@@ -72,19 +86,62 @@ class AsyncCommand:
         """Sets the size of its terminal."""
         await self._sandbox._call("Guest/Resize", command=self.id, window={"rows": rows, "cols": cols})
 
+    async def _feed(self, pieces: AsyncIterator[bytes], close: bool = True) -> None:
+        """Sends its input until it takes no more."""
+        if self._started:
+            await self._started.wait()
+        offset, piece = 0, None
+        while piece != b"":
+            piece = await anext(pieces, b"")
+            fields = {"command": self.id, "data": _wire.encode(piece), "close": close and not piece}
+            try:  # A trainer that repeats the command with its key must repeat none of its input.
+                await self._sandbox._call("Guest/Input", 0, derived_key(self.id, offset), **fields)
+            except Invalid:  # it has ended, or closed its input
+                return
+            offset += len(piece)
+
+    async def _kill_unless(self, fed: Awaitable[None], has_key: bool) -> None:
+        """A command must not take part of its input for all of it, nor wait for the rest for ever.
+
+        One with a key does wait, as a repeat sends the rest, and would take a kill for its result.
+        """
+        try:
+            await fed
+        except (Unavailable, SandboxLost):
+            raise
+        except Exception:
+            if not has_key:
+                await self.kill()
+            raise
+
+    async def _finish_fed(
+        self, request: Message, pieces: AsyncIterator[bytes], on_stdout: OnText | None, on_stderr: OnText | None
+    ) -> Result:
+        self._started = asyncio.Event()
+        feeding = asyncio.ensure_future(self._feed(pieces))
+        ending = asyncio.ensure_future(self._finish("Exec", request | {"keepStdin": True}, on_stdout, on_stderr))
+        try:
+            await asyncio.wait([feeding, ending], return_when=asyncio.FIRST_COMPLETED)
+            if not ending.done():
+                await self._kill_unless(feeding, "checkKey" in request)
+            return await ending
+        finally:
+            feeding.cancel()
+            ending.cancel()
+            await asyncio.gather(feeding, ending, return_exceptions=True)
+
     async def _finish(
         self, method: str, request: Message, on_stdout: OnText | None, on_stderr: OnText | None
     ) -> Result:
-        callbacks = {"stdout": on_stdout, "stderr": on_stderr}
-        decoders = {stream: codecs.getincrementaldecoder("utf-8")("replace") for stream in _STREAMS}
         delays = self._sandbox._transport.delays
         try:
-            async with aclosing(self._follow(method, request)) as pieces:
-                async for piece in pieces:
-                    if (callback := callbacks[piece.stream]) and (text := decoders[piece.stream].decode(piece.data)):
-                        callback(text)
+            if on_stdout or on_stderr:
+                await _call_back(self._follow(method, request), {"stdout": on_stdout, "stderr": on_stderr})
+            else:
+                with Follower(self, method, request) as follower:
+                    await follower.advance(to_output=False)
         except ForkyardError as error:
-            error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in _STREAMS)
+            error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in STREAMS)
             raise
         except asyncio.CancelledError:
             if delays and self.pid is None:
@@ -105,58 +162,6 @@ class AsyncCommand:
         return self._skipped[stream] + len(self._output[stream])
 
     async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
-        """Yields new output until the command ends or, if the request is for the background, until it starts."""
-        transport, target = self._sandbox._transport, self._sandbox._target()
-        target["generation"] = self._generation or target["generation"]
-        if method == "Exec":
-            target["key"] = self.id
-        attempts, repeated = transport.attempts(), False
-        while self._exit is None:
-            # The offsets are this stream's own, since several may follow one command at once.
-            offsets = {stream: self._received(stream) for stream in _STREAMS}
-            message = {**request, "target": target, **{f"{stream}Offset": at for stream, at in offsets.items()}}
-            if any(self._skipped.values()):
-                message["cut"] = True
-            try:
-                async with aclosing(transport.stream(f"Guest/{method}", message)) as events:
-                    async for event in events:
-                        # Every try is told of the start, and empty events only say that the gateway is waiting.
-                        if ("started" in event) == (self.pid is None):
-                            attempts.progressed()
-                        if "started" in event:
-                            # From here on a retry must find this very state, or it would run the command again.
-                            target["generation"] = self._generation = self._sandbox._observe(event["started"])
-                            if transport.delays and self.pid is None:
-                                own = int(event["started"].get("stalled", {}).get("ownUs", 0)) / 1e6
-                                transport.delays.waited_since(self._made + own)
-                            self.pid = event["started"].get("pid", 0)
-                            request = {**request, "begun": True}
-                            for stream in _STREAMS:
-                                offsets[stream] = max(offsets[stream], int(event["started"].get(f"{stream}Offset", 0)))
-                                self._skipped[stream] += max(0, offsets[stream] - self._received(stream))
-                        self._exit = event.get("exit", self._exit)
-                        for stream in _STREAMS:
-                            if data := base64.b64decode(event.get(stream, "")):
-                                self._output[stream] += data[self._received(stream) - offsets[stream] :]
-                                offsets[stream] += len(data)
-                                yield Output(stream, data)
-                raise Unavailable("the stream ended before the command did")
-            except Unavailable as error:
-                if self._exit is not None or (request.get("background") and self.pid is not None):
-                    return
-                await attempts.failed(error)
-                repeated = True
-            except Refused as error:
-                if not repeated:
-                    raise
-                await attempts.failed(Unavailable(f"an earlier try may have started the command, and now {error}"))
-            except SandboxLost:
-                with self._sandbox._noting_loss(target):
-                    raise
-            except ForkyardError as error:
-                if error._exit is not None or isinstance(error, Interrupted):
-                    result = self._result({"code": -1} if error._exit is None else error._exit)
-                    error.stalled = result.stalled
-                    if isinstance(error, Interrupted | LimitExceeded):
-                        error.result = result
-                raise
+        with Follower(self, method, request) as follower:
+            while output := await follower.advance(to_output=True):
+                yield output

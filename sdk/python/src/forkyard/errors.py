@@ -28,6 +28,7 @@ class ForkyardError(Exception):
         #: From a command that has ended, the seconds that it lost, as in `Result`.
         self.stalled = 0.0
         self._on_hold = False
+        self._etcd_away = False
         self._own = False
         self._exit: dict[str, Any] | None = None
 

@@ -10,12 +10,17 @@ from contextlib import aclosing, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from . import _copy, _wire
-from ._transport import new_key, warn_if_untried
+from . import _copy, _input, _wire
+from ._input import Input
+from ._keys import key_or_new
+from ._transport import warn_if_untried
 from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, SandboxLost, Unavailable
+from .grafts import Grafts, encode_grafts
 from .ports import AsyncForward
+from .services import Services, encode_services
+from .shell import AsyncShell
 from .types import Change, CommandInfo, FileInfo, Image, Log, Result, SandboxInfo, SnapshotInfo
 
 if TYPE_CHECKING:
@@ -86,7 +91,9 @@ class AsyncSandbox(Uncopied):
         command: str | Sequence[str],
         *,
         timeout: float | None = None,
-        stdin: bytes | str = b"",
+        stdin: Input = b"",
+        key: str | None = None,
+        keep: tuple[int, int] | None = None,
         env: Strings | None = None,
         cwd: str | None = None,
         user: str | None = None,
@@ -103,31 +110,69 @@ class AsyncSandbox(Uncopied):
         do not count. If a fault held it up for over a second, Interrupted is raised when it ends.
         Cancelling the call leaves it running. With `snapshot`, one is taken when it ends.
         `logged=False` keeps it out of `log`, which descendants inherit.
+
+        Args:
+            stdin: Text or bytes of any size. An open file or an iterable is sent as the command reads it.
+            key: The command's id in this sandbox. A call with it from any process gives this one's result, and runs
+                nothing. For another command that is AlreadyExists.
+            keep: Only so many bytes from the head and the tail of each output, with a line between for the rest.
         """
-        request = _command(command, timeout, stdin, env, cwd, user, maxOutput=max_output, snapshot=snapshot)
+        fields = _setting(env, cwd, user) | present(maxOutput=max_output, snapshot=snapshot or None)
         if not logged:
-            request["unlogged"] = True
-        return await AsyncCommand(self, new_key())._finish("Exec", request, on_stdout, on_stderr)
+            fields["unlogged"] = True
+        return await self._exec(command, timeout, stdin, key, keep, on_stdout, on_stderr, fields)
+
+    async def _exec(
+        self,
+        command: str | Sequence[str],
+        timeout: float | None,
+        stdin: Input,
+        key: str | None,
+        keep: tuple[int, int] | None,
+        on_stdout: OnText | None,
+        on_stderr: OnText | None,
+        fields: Message,
+    ) -> Result:
+        data, pieces = _input.split(stdin)
+        request, handle = _command(command, timeout, data, key, keep) | fields, AsyncCommand(self, key_or_new(key))
+        if pieces:
+            return await handle._finish_fed(request, pieces, on_stdout, on_stderr)
+        return await handle._finish("Exec", request, on_stdout, on_stderr)
+
+    def shell(
+        self, name: str = "default", *, env: Strings | None = None, cwd: str | None = None, user: str | None = None
+    ) -> AsyncShell:
+        """Returns a user's shell of that name, with no call. It begins with `env` and `cwd` if it is new."""
+        if not name:
+            raise Invalid("a shell needs a name")
+        return AsyncShell(self, name, _setting(env, cwd, user))
 
     async def start(
         self,
         command: str | Sequence[str],
         *,
         timeout: float | None = None,
-        stdin: bytes | str = b"",
+        stdin: Input = b"",
+        key: str | None = None,
         env: Strings | None = None,
         cwd: str | None = None,
         user: str | None = None,
         # Off by default: ExecRequest.keep_stdin in api/yard.proto says why.
         keep_stdin: bool = False,
         pty: tuple[int, int] | None = None,
+        logged: bool = True,
     ) -> AsyncCommand:
         """Starts a command in the background, on a terminal of `pty=(rows, cols)` if asked."""
         window = pty and {"rows": pty[0], "cols": pty[1]}
-        return await self._start(_command(command, timeout, stdin, env, cwd, user, keepStdin=keep_stdin, pty=window))
+        data, pieces = _input.split(stdin)
+        request = _command(command, timeout, data, key) | _setting(env, cwd, user) | {"unlogged": not logged}
+        started = await self._start(request | present(keepStdin=keep_stdin or bool(pieces), pty=window), key)
+        if pieces:
+            await started._kill_unless(started._feed(pieces, close=not (keep_stdin or pty)), key is not None)
+        return started
 
-    async def _start(self, request: Message) -> AsyncCommand:
-        started = AsyncCommand(self, new_key())
+    async def _start(self, request: Message, key: str | None = None) -> AsyncCommand:
+        started = AsyncCommand(self, key_or_new(key))
         async for _ in started._follow("Exec", {**request, "background": True}):
             pass
         return started
@@ -145,8 +190,11 @@ class AsyncSandbox(Uncopied):
         return [decode(CommandInfo, command) for command in answer.get("commands", ())]
 
     async def log(self) -> Log:
-        """Returns its latest commands and how they ended, its ancestors' included. This does not resume it."""
-        return _wire.log(await self._transport.call("Yard/GetLog", {"id": self.id}))
+        """Returns its latest commands and how they ended, its ancestors' included. This does not resume it.
+
+        Its last host keeps them after it is destroyed.
+        """
+        return _wire.log(await self._transport.call("Yard/GetLog", {"id": self.id, "host": self.host}))
 
     async def forward(self, port: int, *, local_port: int = 0) -> AsyncForward:
         """Makes a TCP port on the sandbox's loopback reachable on this machine's, until the result is closed."""
@@ -236,24 +284,39 @@ class AsyncSandbox(Uncopied):
         """Reads the sandbox's record and what it now uses. This does not resume it."""
         return decode(SandboxInfo, await self._transport.call("Yard/GetSandbox", {"id": self.id}))
 
-    async def update(self, *, ttl: float | None = None, network: Egress | None = None) -> None:
-        """Sets its time to live, in seconds from now (zero is for ever), or what it may reach."""
-        await self._call("Yard/Update", ttl=duration(ttl), network=egress(network))
+    async def update(
+        self, *, ttl: float | None = None, network: Egress | None = None, labels: Mapping[str, str | None] | None = None
+    ) -> None:
+        """Sets its time to live, in seconds from now (zero is for ever), what it may reach, or some of its labels.
 
-    async def snapshot(self, *, labels: Strings | None = None, ttl: float | None = None) -> AsyncSnapshot:
-        """Saves memory, processes and files, and returns once storage has acknowledged them. The sandbox runs on."""
-        answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, labels=labels and dict(labels), ttl=duration(ttl))
+        A label of None is removed. Snapshots that have been taken keep theirs.
+        """
+        given, removed = present(**labels or {}), [name for name, value in (labels or {}).items() if value is None]
+        changes = {"labels": given or None, "removeLabels": removed or None}
+        await self._call("Yard/Update", ttl=duration(ttl), network=egress(network), **changes)
+
+    async def snapshot(
+        self, *, labels: Strings | None = None, ttl: float | None = None, key: str | None = None
+    ) -> AsyncSnapshot:
+        """Saves memory, processes and files, and returns once storage has acknowledged them. The sandbox runs on.
+
+        A call with the same `key` returns the same snapshot.
+        """
+        answer = await self._call(
+            "Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels and dict(labels), ttl=duration(ttl)
+        )
         warn_if_untried(self.id, answer)
         return AsyncSnapshot(self._client, answer["id"])
 
     # `force` is off by default: RollbackRequest.force in api/yard.proto says why.
-    async def rollback(self, snapshot: AsyncSnapshot | str, *, force: bool = False) -> None:
+    async def rollback(self, snapshot: AsyncSnapshot | str, *, force: bool = False, key: str | None = None) -> None:
         """Replaces the sandbox's state with a snapshot's. It keeps its id.
 
         If the snapshot does not restore, that is raised and nothing changes. With `force` the state is given up
         all the same, and `resume(or_files_only=True)` then gives the snapshot's files.
+        A call with the same `key` does nothing more.
         """
-        self._adopt(await self._call("Yard/Rollback", snapshot=getattr(snapshot, "id", snapshot), force=force))
+        self._adopt(await self._call("Yard/Rollback", 0, key, snapshot=getattr(snapshot, "id", snapshot), force=force))
 
     # `hold` is off by default: BatchRequest.hold in api/yard.proto says why.
     async def pause(self, *, hold: bool = False, deadline: float | None = None) -> None:
@@ -272,14 +335,17 @@ class AsyncSandbox(Uncopied):
         queue: float | None = None,
         or_files_only: bool = False,
         salvaged: bool = False,
+        services: Services | None = None,
     ) -> None:
         """Starts a paused sandbox, takes a lost one back to its last acknowledged state, and leaves a live one be.
 
         Whatever the pause could not keep as it was is reported as a `RuntimeWarning`. So is the loss of its
         processes, which `or_files_only` accepts if they cannot be restored. With `salvaged`, a lost one gets its
-        files as they were when its host crashed, and no processes.
+        files as they were when its host crashed, and no processes. `services` says where those of its own now are.
         """
-        await self._client.resume(ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged)
+        await self._client.resume(
+            ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged, services=services
+        )
 
     async def park(self) -> None:
         """Moves its memory to its host's disk until the next call. That is not a save."""
@@ -289,11 +355,11 @@ class AsyncSandbox(Uncopied):
         """Removes the sandbox, and succeeds if it is gone. Its snapshots stay."""
         await self._client.destroy(ids=[self.id])
 
-    def _target(self) -> Message:
-        return {"sandbox": self.id, "generation": self.generation, "key": new_key(), "host": self.host}
+    def _target(self, key: str | None = None) -> Message:
+        return {"sandbox": self.id, "generation": self.generation, "key": key_or_new(key), "host": self.host}
 
-    async def _call(self, method: str, slow: float = 0, /, **fields: Any) -> Message:
-        target = self._target()
+    async def _call(self, method: str, slow: float = 0, key: str | None = None, /, **fields: Any) -> Message:
+        target = self._target(key)
         with self._noting_loss(target), self._counting_delay(method):
             answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
         self._observe(answer)
@@ -384,6 +450,9 @@ class AsyncSnapshot(Uncopied):
         self,
         n: int = 1,
         *,
+        key: str | None = None,
+        files: Grafts | None = None,
+        mounts: Grafts | None = None,
         labels: Strings | None = None,
         ttl: float | None = None,
         cpus: int | None = None,
@@ -396,6 +465,9 @@ class AsyncSnapshot(Uncopied):
         network: Egress | None = None,
         # Off unless inherited: Spec.still_between_calls in api/yard.proto says why.
         still_between_calls: bool | None = None,
+        services: Services | None = None,
+        # Off by default: Spec.save_every in api/yard.proto says why.
+        save_every: float | None = None,
         host: str | None = None,
         queue: float | None = None,
         # Off by default: ForkRequest.or_files_only in api/yard.proto says why.
@@ -414,9 +486,13 @@ class AsyncSnapshot(Uncopied):
             env=env and dict(env),
             network=egress(network),
             stillBetweenCalls=still_between_calls,
+            services=encode_services(services),
+            saveEvery=duration(save_every),
         )
-        source = present(snapshot=self.id, orFilesOnly=or_files_only or None) | {"count": n}
-        return await self._client._fork(source, spec, labels, ttl, host, queue)
+        source = present(
+            snapshot=self.id, count=n, orFilesOnly=or_files_only or None, grafts=encode_grafts(files, mounts)
+        )
+        return await self._client._fork(source, spec, labels, ttl, host, queue, key)
 
     async def info(self) -> SnapshotInfo:
         """Reads the snapshot's record."""
@@ -465,24 +541,24 @@ def egress(network: Egress | None) -> Message | None:
     return None if network is None else {"allow": [network] if isinstance(network, str) else list(network)}
 
 
+def _setting(env: Strings | None, cwd: str | None, user: str | None) -> Message:
+    return present(env=env and dict(env), workdir=cwd, user=user)
+
+
 def _command(
     command: str | Sequence[str],
-    timeout: float | None,
-    stdin: bytes | str,
-    env: Strings | None,
-    cwd: str | None,
-    user: str | None,
-    **more: Any,
+    timeout: float | None = None,
+    stdin: bytes = b"",
+    key: str | None = None,
+    keep: tuple[int, int] | None = None,
 ) -> Message:
     if timeout is not None and timeout <= 0:
         raise Invalid("a timeout must be positive; None means no timeout")
     what = {"script": command or ":"} if isinstance(command, str) else {"argv": list(command)}
-    return present(
-        **what,
-        timeout=duration(timeout),
-        stdin=_wire.encode(stdin),
-        env=env and dict(env),
-        workdir=cwd,
-        user=user,
-        **more,
-    )
+    request = present(**what, timeout=duration(timeout), stdin=_wire.encode(stdin) or None, checkKey=bool(key) or None)
+    match keep:
+        case None:
+            return request
+        case int(head), int(tail) if min(head, tail) >= 0:
+            return request | {"keep": {"head": head, "tail": tail}}
+    raise Invalid("keep is two numbers of bytes: (head, tail)")

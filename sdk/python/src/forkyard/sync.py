@@ -18,7 +18,9 @@ from .client import AsyncClient
 from .command import AsyncCommand
 from .ports import AsyncForward
 from .prefetch import AsyncPrefetch
-from .sandbox import AsyncSandbox, AsyncSnapshot, Uncopied
+from .run import AsyncRun
+from .sandbox import AsyncSandbox, AsyncSnapshot, Strings, Uncopied
+from .shell import AsyncShell
 from .types import Change, Output
 
 P = ParamSpec("P")
@@ -126,6 +128,29 @@ class Prefetch(_Twin[AsyncPrefetch]):
     cancel = _blocking(AsyncPrefetch.cancel)
 
 
+class Shell(_Twin[AsyncShell]):
+    """A shell that keeps its state; see AsyncShell."""
+
+    def __init__(self, client: Client, inner: AsyncShell) -> None:
+        self._client, self._inner, self.name = client, inner, inner.name
+
+    run = _blocking(AsyncShell.run)
+
+
+class Run(_Twin[AsyncRun]):
+    """All sandboxes and snapshots with the label `run=NAME`; see `AsyncClient.run`."""
+
+    def __init__(self, client: Client, inner: AsyncRun) -> None:
+        self._client, self._inner, self.name, self.labels = client, inner, inner.name, inner.labels
+
+    def __enter__(self) -> Run:
+        _run(self._inner.__aenter__())
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        _run(self._inner.__aexit__(failure))
+
+
 class Group(list["Sandbox"]):
     """The children of one fork: a list. Leaving `with` destroys them all."""
 
@@ -184,9 +209,15 @@ class Sandbox(_Twin[AsyncSandbox]):
         """Returns a handle on a command that was started before, with no call."""
         return Command(self._client, self._inner.command(id))
 
-    def rollback(self, snapshot: Snapshot | str, *, force: bool = False) -> None:
+    def shell(
+        self, name: str = "default", *, env: Strings | None = None, cwd: str | None = None, user: str | None = None
+    ) -> Shell:
+        """Returns a user's shell of that name, with no call. It begins with `env` and `cwd` if it is new."""
+        return Shell(self._client, self._inner.shell(name, env=env, cwd=cwd, user=user))
+
+    def rollback(self, snapshot: Snapshot | str, *, force: bool = False, key: str | None = None) -> None:
         """Replaces the sandbox's state with a snapshot's. It keeps its id. See `AsyncSandbox.rollback`."""
-        _run(self._inner.rollback(snapshot if isinstance(snapshot, str) else snapshot.id, force=force))
+        _run(self._inner.rollback(snapshot if isinstance(snapshot, str) else snapshot.id, force=force, key=key))
 
     start = _wrapping(AsyncSandbox.start, lambda self, command: Command(self._client, command))
     snapshot = _wrapping(AsyncSandbox.snapshot, lambda self, snapshot: Snapshot(self._client, snapshot))
@@ -221,7 +252,7 @@ class Client(_Twin[AsyncClient]):
         *,
         ca: str | None = None,
         plain_http: bool = False,
-        patience: float = 90,
+        patience: float | None = None,
         max_connections: int = 8192,
     ) -> None:
         self._inner = AsyncClient(
@@ -243,6 +274,10 @@ class Client(_Twin[AsyncClient]):
         """Returns a handle, with no call."""
         return Snapshot(self, self._inner.snapshot(id))
 
+    def run(self, name: str, *, lease: float = 600, keep: float | None = None) -> Run:
+        """Returns a context that cleans up after this trainer, even if it dies; see AsyncClient.run."""
+        return Run(self, self._inner.run(name, lease=lease, keep=keep))
+
     create = _wrapping(AsyncClient.create, lambda self, sandbox: Sandbox(self, sandbox))
     close = _blocking(AsyncClient.close)
     pause = _blocking(AsyncClient.pause)
@@ -250,6 +285,7 @@ class Client(_Twin[AsyncClient]):
     destroy = _blocking(AsyncClient.destroy)
     sandboxes = _blocking(AsyncClient.sandboxes)
     snapshots = _blocking(AsyncClient.snapshots)
+    logs = _blocking(AsyncClient.logs)
     images = _blocking(AsyncClient.images)
     prefetch = _wrapping(AsyncClient.prefetch, lambda _, job: Prefetch(job))
     import_image = _blocking(AsyncClient.import_image)

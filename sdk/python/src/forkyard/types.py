@@ -60,6 +60,8 @@ class Spec:
     workdir: str
     still_between_calls: bool
     startup: Startup
+    #: The "url" of each, and any "headers", without their values.
+    services: dict[str, dict[str, object]]
 
 
 @dataclass(frozen=True)
@@ -119,6 +121,8 @@ class Image:
     spec: Spec
     created: datetime | None
     logical_bytes: int
+    #: If the cluster pulled it, its digest in the registry: `REPOSITORY@MANIFEST` names the same image for ever.
+    manifest: str = ""
 
 
 @dataclass(frozen=True)
@@ -204,6 +208,8 @@ class Collected:
     deleted_bytes: int
     rewritten_bytes: int
     stored_bytes: int
+    #: The garbage was deleted, but the store went away before compaction had ended.
+    unfinished: bool = False
 
 
 @dataclass(frozen=True)
@@ -234,6 +240,12 @@ class Result:
     hint: str = ""
     #: A filter that it left running, such as `tee` or `sort`, still had its output open: more may have been to come.
     output_cut: bool = False
+    #: How long it ran, on its sandbox's clock, which stands still in a pause.
+    seconds: float = field(default=0.0, compare=False)
+    #: That of its first process, and of all that were waited for.
+    cpu_seconds: float = field(default=0.0, compare=False)
+    #: The largest resident set among those, in bytes, since its sandbox was last restored.
+    peak_memory: int = field(default=0, compare=False)
 
     @property
     def stalled(self) -> float:
@@ -284,6 +296,8 @@ class Log:
     entries: list[LogEntry]
     #: How many older ones are no longer kept.
     dropped: int
+    #: It is from when a sandbox that is now gone was paused or failed. A host that has died may have run more.
+    maybe_partial: bool = False
 
     def __str__(self) -> str:
         left_out = [f"Earlier commands left out: {self.dropped}"] if self.dropped else []

@@ -206,7 +206,6 @@ os.close(ending)"""
     fork_after_an_offload(cluster, workers)
 
 
-@pytest.mark.bug("HO-7", "after an offload: Interrupted", sometimes=True)
 def test_workers_that_are_forked_after_an_offload_can_sleep(cluster):
     workers = "workers = [os.fork() or (hashlib.sha1(heap), time.sleep(5), os._exit(0)) for _ in range(12)]"
     fork_after_an_offload(cluster, workers)

@@ -442,6 +442,38 @@ print(errno.errorcode[ctypes.get_errno()])"""
     same_after_a_fork(yard, program, "EINTR")
 
 
+CANCELLED_IN_A_RECEIVE = r"""
+#include <pthread.h>
+#include <stdio.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+int ends[2], cleaned;
+void clean(void *unused) { cleaned = 1; }
+void *receive(void *unused) {
+    char two[2];
+    pthread_cleanup_push(clean, 0); recv(ends[0], two, 2, MSG_WAITALL); pthread_cleanup_pop(0);
+}
+int main() {
+    pthread_t t;
+    socketpair(AF_UNIX, SOCK_STREAM, 0, ends); write(ends[1], "x", 1); pthread_create(&t, 0, receive, 0);
+    for (int unread = 1; unread; usleep(100000)) ioctl(ends[0], FIONREAD, &unread);
+    puts(""); fflush(stdout); getchar();
+    pthread_cancel(t); pthread_join(t, 0); puts(cleaned ? "cleaned" : "skipped");
+}"""
+
+
+@pytest.mark.bug("CK-4", "after a fork: skipped")
+def test_a_thread_that_is_cancelled_in_a_half_done_receive_cleans_up(yard):
+    program = f"""import subprocess
+subprocess.run("gcc -w -fexceptions -pthread -xc -o /cancel -".split(), input={CANCELLED_IN_A_RECEIVE!r}, text=True)
+child = subprocess.Popen("/cancel", stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+child.stdout.readline()
+midway()
+print(child.communicate()[0].strip())"""
+    same_after_a_fork(yard, program, "cleaned")
+
+
 def test_a_waiting_connection_does_not_take_its_listeners_later_reuseport(yard):
     body = """
 l = create_server(("127.0.0.1", 0)); a = create_connection(l.getsockname()); l.setsockopt(SOL_SOCKET, SO_REUSEPORT, 1)

@@ -4,7 +4,6 @@ import contextlib
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -12,6 +11,7 @@ from concurrent import futures
 from pathlib import Path
 
 import pytest
+from ports import reserve_address
 
 from forkyard import Client
 
@@ -24,16 +24,11 @@ DATA = "head -c {} /dev/urandom >/data; sha1sum /data >/sum"
 CHECK, SOUND = "sha1sum -c /sum", "/data: OK"
 
 
-def free_url():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"http://127.0.0.1:{server.getsockname()[1]}"
-
-
 class Etcd:
     def __init__(self, cluster, quota=8 << 30):
         sh('"$1"/deploy/etcd.sh build', BINARY.parents[1])
         self.dir, self.backup = cluster.top / "etcd", cluster.top / "backup"
-        self.url, peer = free_url(), free_url()
+        self.url, peer = f"http://{reserve_address()}", f"http://{reserve_address()}"
         self.flags = f"""--data-dir {self.dir} --quota-backend-bytes {quota} --log-level error
             --listen-client-urls {self.url} --advertise-client-urls {self.url} --initial-cluster default={peer}
             --listen-peer-urls {peer} --initial-advertise-peer-urls {peer}""".split()
@@ -53,7 +48,7 @@ class Etcd:
         self.start()
 
     def restore(self, yard):
-        """Does as operations.md says. The roles run on."""
+        """Does as failures.md says. The roles run on."""
         self.stop()
         shutil.rmtree(self.dir)
         self.backup.rename(self.dir)

@@ -29,17 +29,27 @@ def model():
     def serve(script):
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
-                messages = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["messages"]
+                request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                messages = request["messages"]
                 reply = {"role": "assistant", "content": script(sum(m["role"] == "assistant" for m in messages))}
+                if isinstance(reply["content"], dict):  # the arguments of a call to the tool `bash`
+                    call = {"name": "bash", "arguments": json.dumps(reply["content"])}
+                    calls = [{"index": 0, "id": "1", "type": "function", "function": call}]
+                    reply |= {"content": None, "tool_calls": calls}
                 answer = {
                     **{"id": "scripted", "object": "chat.completion", "created": 0, "model": "scripted"},
                     "usage": {"prompt_tokens": 1, "completion_tokens": 1, "total_tokens": 2},
                     "choices": [{"index": 0, "finish_reason": "stop", "message": reply}],
                 }
+                kind, body = "application/json", json.dumps(answer)
+                if request.get("stream"):
+                    choice = {"index": 0, "finish_reason": "stop", "delta": reply}
+                    chunk = answer | {"object": "chat.completion.chunk", "choices": [choice]}
+                    kind, body = "text/event-stream", f"data: {json.dumps(chunk)}\n\ndata: [DONE]\n\n"
                 self.send_response(200)
-                self.send_header("Content-Type", "application/json")
+                self.send_header("Content-Type", kind)
                 self.end_headers()
-                self.wfile.write(json.dumps(answer).encode())
+                self.wfile.write(body.encode())
 
             def log_message(self, *_):
                 pass

@@ -1,9 +1,103 @@
-from forkyard import Client
+"""These have a cluster and a network of their own, in which `base` has the wheels that verifiers would download."""
+
+import asyncio
+import contextlib
+import runpy
+import sys
+from pathlib import Path
+
+import pytest
+import verifiers.v1 as vf
+from bugs.rig import Cluster
+from verifiers.v1.errors import SandboxError
+from verifiers.v1.restore import save_all
+from verifiers.v1.runtimes import provision_runtime
+
+from forkyard import AsyncClient
+from forkyard.verifiers import ForkyardConfig
+
+pytestmark = pytest.mark.timeout(900)
+
+ADDRESS = "192.0.2.10"
+TRAINER = f"{ADDRESS}:8000"
+EXAMPLE = runpy.run_path(str(Path(__file__).parents[2] / "examples/verifiers/rollouts.py"))
+OFFLINE = {"PIP_NO_INDEX": "1", "PIP_FIND_LINKS": "/wheels", "UV_DEFAULT_INDEX": "/wheels", "UV_FIND_LINKS": "/wheels"}
 
 
-def test_page(run_page, model):
-    replies = ["echo 'Hello, world!' >hello.txt", "cat hello.txt", "exit"]
-    output = run_page("verifiers.md", MODEL_URL=model(replies.__getitem__))
+@pytest.fixture(scope="module", autouse=True)
+def cluster():
+    with contextlib.closing(Cluster()) as own:
+        own.own_network(ADDRESS)
+        with own.start("--allow", TRAINER, memory="4GiB").create("base", env=OFFLINE) as box:
+            box.upload(Path(sys.prefix, "wheels"), "/wheels")
+            box.snapshot().publish("base")
+        yield own
+
+
+def test_page(cluster, run_page, model):
+    replies = [{"command": "echo 'world!' >>hello.txt"}, "Done."]
+    output = run_page("verifiers.md", MODEL_URL=model(replies.__getitem__), TRAINER=TRAINER)
     assert output.splitlines() == ["reward 1.0 errors []"] * 4
-    with Client() as yard:
-        assert yard.sandboxes() == []
+    assert cluster.yard.sandboxes() == []
+
+
+async def test_a_checkpoint_goes_on_in_a_fork(model):
+    wait = "echo 'world!' >>hello.txt; id=$(domainname); touch /began; while [ $id = $(domainname) ]"
+    replies = [{"command": f"{wait}; do sleep 0.1; done"}, "Done."]
+    async with EXAMPLE["server_at"](TRAINER) as server, AsyncClient() as yard:
+        agent = vf.Agent(EXAMPLE["agent_config"](model(replies.__getitem__), checkpoint={}), interception=server)
+        first = asyncio.ensure_future(agent.run(EXAMPLE["TASK"]))
+        while not (forks := [box for box in await yard.sandboxes() if box.parent]):
+            assert not first.done(), first.result().errors
+            await asyncio.sleep(0.1)
+        await yard.sandbox(forks[0].id).exec("until [ -e /began ]; do sleep 0.1; done")
+        (saved,) = await save_all()
+        first.cancel()
+        await asyncio.wait([first])
+        trace = await agent.run(EXAMPLE["TASK"], restore=saved)
+        assert (trace.reward, trace.errors) == (1, [])
+
+
+async def test_calls():
+    setup = "cat /proc/sys/kernel/random/uuid >once; sleep 9999 >/dev/null 2>&1 &"
+    given = {"type": "custom", "import_path": "forkyard.verifiers.ForkyardBackend", "setup": setup, "memory": 0.5}
+    config = vf.AgentConfig(runtime=given).runtime
+    async with provision_runtime(config, env={"A": "1"}) as runtime, provision_runtime(config) as sibling:
+        assert await runtime.read("once") == await sibling.read("/app/once")
+        result = await runtime.run(
+            ["sh", "-c", "pidof -q sleep && echo $A $B && cat /sys/fs/cgroup/memory.max"], {"B": "2"}
+        )
+        assert result.stdout == f"1 2\n{512 << 20}\n"
+        assert (await runtime.run(["nothing"], {})).exit_code == 127
+
+        data = bytes(range(256)) * 40_000
+        await runtime.write("new/data", data)
+        assert await runtime.read("new/data") == data
+        for call in runtime.read("new/data", 9), sibling.read("new/data"), runtime.with_user("nobody").write("/x", b""):
+            with pytest.raises(SandboxError):
+                await call
+
+        cat = await runtime.exec(["cat"], {})
+        await cat.write(b"echo")
+        assert (await anext(cat.stdout), await cat.poll()) == (b"echo", None)
+        await cat.terminate()
+        assert await cat.wait() == 143
+
+
+async def test_a_rollout_that_has_met_a_fault_cannot_be_scored():
+    async with provision_runtime(ForkyardConfig()) as runtime, AsyncClient() as yard:
+        box = yard.sandbox(runtime.info.id)
+        overdue = asyncio.ensure_future(runtime.run(["sh", "-c", "touch /began; sleep 9999"], {}))
+        await box.exec("until [ -e /began ]; do sleep 0.05; done")
+        await box.pause()
+        overdue.cancel()  # as a timeout of verifiers' own does, which has run on meanwhile
+        await asyncio.wait([overdue])
+        for call in runtime.run(["true"], {}), runtime.read("/began"):
+            with pytest.raises(SandboxError, match="after the cluster had paused it"):
+                await call
+
+
+def test_rules_that_it_cannot_keep_are_refused():
+    for rules in {"block": ["example.org"]}, {"allow": ["https://example.org"]}, {"allow": ["example.org:443"]}:
+        with pytest.raises(ValueError, match="Forkyard does not support"):
+            ForkyardConfig(**rules)

@@ -1,0 +1,127 @@
+package docker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// errCaughtUp ends the reading of a command that runs on.
+var errCaughtUp = errors.New("all the output so far has been read")
+
+// countdown passes on what is written, and says when both outputs have had their due.
+type countdown struct {
+	io.Writer
+	left, otherLeft *uint64
+}
+
+func (c countdown) Write(p []byte) (int, error) {
+	n, err := c.Writer.Write(p)
+	if *c.left -= min(*c.left, uint64(n)); err == nil && *c.left+*c.otherLeft == 0 {
+		err = errCaughtUp
+	}
+	return n, err
+}
+
+// copyOutput writes what the main command has printed, or what it will print, or both. Its entry is main.
+func (c *container) copyOutput(ctx context.Context, main *api.LogEntry, out client.Output, past, future bool) error {
+	future = future && main.GetExit() == nil
+	stdout, stderr := main.GetStdoutSize(), main.GetStderrSize()
+	if main == nil || !future && (!past || stdout+stderr == 0) {
+		return nil
+	}
+	if !future {
+		out.Stdout, out.Stderr = countdown{out.Stdout, &stdout, &stderr}, countdown{out.Stderr, &stderr, &stdout}
+	}
+	attach, cut := c.AttachFromNow, false
+	if past {
+		attach = c.Attach
+	}
+	out.Started = func(started *api.Started) { cut = started.Cut }
+	res, err := attach(ctx, c.mainKey(), out)
+	switch {
+	case cut || api.KindOf(err) == api.NotFound && main.Exit != nil:
+		return api.Errorf(api.LimitExceeded, "the beginning of the container's output is no longer kept")
+	case errors.Is(err, errCaughtUp):
+		return nil
+	}
+	return c.endOf(res, err).fault
+}
+
+// flushed sends each write at once.
+type flushed struct {
+	w     http.ResponseWriter
+	begun bool
+}
+
+func (f *flushed) Write(p []byte) (int, error) {
+	f.begun = true
+	n, err := f.w.Write(p)
+	return n, errors.Join(err, http.NewResponseController(f.w).Flush())
+}
+
+// byLine gives each line a frame of its own, as docker-py's callers take a frame of a log for a line.
+type byLine struct{ io.Writer }
+
+func (w byLine) Write(p []byte) (int, error) {
+	for line := range bytes.Lines(p) {
+		if _, err := w.Writer.Write(line); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func (h *Handler) logs(w http.ResponseWriter, r *http.Request, c *container) error {
+	tail := r.URL.Query().Get("tail")
+	if tail != "" && tail != "all" && tail != "0" {
+		return unsupported("the parameter tail")
+	}
+	main, err := h.liveEntry(r.Context(), c)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/vnd.docker.raw-stream")
+	to := &flushed{w: w}
+	if isOn(r, "follow") {
+		_, _ = to.Write(nil)
+	}
+	out := output(to, c.Tty, isOn(r, "stdout"), isOn(r, "stderr"))
+	out.Stdout, out.Stderr = byLine{out.Stdout}, byLine{out.Stderr}
+	err = c.copyOutput(r.Context(), main, out, tail != "0", isOn(r, "follow"))
+	if err != nil && to.begun {
+		abort(w)
+	}
+	return err
+}
+
+func (h *Handler) attach(w http.ResponseWriter, r *http.Request, c *container) error {
+	ctx := context.WithoutCancel(r.Context()) // the end of the client's input would cancel it
+	main, err := h.liveEntry(r.Context(), c)
+	if err != nil {
+		return err
+	}
+	s, err := hijack(w, r, c.Tty)
+	if err != nil {
+		return err
+	}
+	past := isOn(r, "logs") || main == nil
+	if main == nil && isOn(r, "stream") {
+		main, err = h.awaitStart(ctx, c)
+	}
+	if err == nil {
+		var input func([]byte, bool) error
+		if isOn(r, "stdin") && c.OpenStdin {
+			input = c.inputOf(ctx, c.mainKey(), c.StdinOnce && !c.Tty)
+		}
+		go s.feed(input)
+		err = c.copyOutput(ctx, main, output(s, c.Tty, isOn(r, "stdout"), isOn(r, "stderr")), past, isOn(r, "stream"))
+	}
+	s.finish(err)
+	return nil
+}

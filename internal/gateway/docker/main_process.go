@@ -1,0 +1,274 @@
+package docker
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+const (
+	// afterlife is how long a container that has removed itself stays, unseen, for those who still read its output and its end.
+	afterlife = time.Minute
+	// Containers that are to remove themselves are looked at one every sweepStep, and all again after sweepRest.
+	sweepStep, sweepRest = 10 * time.Millisecond, time.Minute
+	// Docker ends no command for its output.
+	anyOutput = math.MaxInt64
+)
+
+// mainKey is the id of the container's main command.
+func (c *container) mainKey() string { return "docker-" + c.ID }
+
+// A note is an empty command, by which the log shows any gateway what a client has asked for.
+const signalNote, pauseNote, unpauseNote = ": docker kill", ": docker pause", ": docker unpause"
+
+func (c *container) note(ctx context.Context, text string) error {
+	res, err := c.Exec(ctx, &api.ExecRequest{Script: text}, client.Output{})
+	if kind := api.KindOf(err); res.Exit != nil || kind == api.Invalid || kind == api.LimitExceeded { // it is logged even so
+		return nil
+	}
+	return err
+}
+
+// log has only what began in this container.
+func (h *Handler) log(ctx context.Context, c *container) (*api.CommandLog, error) {
+	log, err := client.Call(ctx, h.yard, h.yard.Yard.GetLog, &api.GetRequest{Id: c.ID})
+	if err == nil {
+		log.Entries = slices.DeleteFunc(log.Entries, func(entry *api.LogEntry) bool { return entry.Sandbox != c.ID })
+	}
+	return log, err
+}
+
+// Under Docker the main process is process 1, which others in its container cannot end with these.
+var harmlessToInit = []unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGKILL, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2}
+
+// mainEntry returns the log's entry of the main command, or nil before its start. It is the first that began in this sandbox.
+// Whoever finds that it has ended ends the container.
+func (h *Handler) mainEntry(ctx context.Context, c *container) (main *api.LogEntry, err error) {
+	log, err := h.log(ctx, c)
+	signalled := false
+	for _, entry := range log.GetEntries() {
+		signalled = signalled || entry.Command == signalNote
+		ran := (entry.Exit != nil || entry.Error == "") && entry.Command != pauseNote && entry.Command != unpauseNote
+		if ran && (main == nil || entry.Started.AsTime().Before(main.Started.AsTime())) {
+			main = entry
+		}
+	}
+	if exit := main.GetExit(); slices.Contains(harmlessToInit, unix.Signal(exit.GetSignal())) &&
+		!signalled && exit.OomKills == 0 && main.Error == "" && len(log.Entries) > 1 {
+		main.Exit = nil // an exec has done that, as by `pkill sleep`, so the container runs on
+	}
+	if main.GetExit() != nil && !log.Saved && !c.ended.Load() {
+		err = h.endContainer(ctx, c)
+	}
+	return main, err
+}
+
+// liveEntry is mainEntry, but fails for a lost sandbox, whose log is that of its last save.
+func (h *Handler) liveEntry(ctx context.Context, c *container) (*api.LogEntry, error) {
+	if _, err := h.running(ctx, c, c.mainKey()); err != nil {
+		return nil, err
+	}
+	return h.mainEntry(ctx, c)
+}
+
+// endContainer ends what the main command has left running.
+func (h *Handler) endContainer(ctx context.Context, c *container) error {
+	if err := killCommands(ctx, h.yard, c.Sandbox, func(*api.CommandInfo) bool { return true }); err != nil {
+		return err
+	}
+	// Daemons belong to no command. An image with no shell keeps its own until it is removed.
+	_, _ = c.Exec(ctx, &api.ExecRequest{Script: "kill -9 -1", User: "0", Workdir: "/", Unlogged: true}, client.Output{})
+	if c.AutoRemove {
+		record, err := c.Get(ctx)
+		if err == nil && record.Ttl == nil {
+			_, err = client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: c.Target(), Ttl: durationpb.New(afterlife)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.ended.Store(true)
+	return nil
+}
+
+// sweep finds the containers that should have removed themselves while nobody looked.
+func (h *Handler) sweep() {
+	for ; h.life.Err() == nil; time.Sleep(sweepRest) {
+		records, _ := h.yard.ListSandboxes(h.life, map[string]string{labelMark: "1"})
+		for _, c := range h.containers(records) {
+			if c.AutoRemove && c.record.Ttl == nil && c.record.State == api.Sandbox_LIVE {
+				_, _ = h.mainEntry(h.life, c) // the next round tries again
+				time.Sleep(sweepStep)
+			}
+		}
+	}
+}
+
+func (h *Handler) start(w http.ResponseWriter, r *http.Request, c *container) error {
+	switch main, err := h.mainEntry(r.Context(), c); {
+	case err != nil:
+		return err
+	case main.GetExit() != nil:
+		return unsupported("starting a container again")
+	case main != nil:
+		return reply(w, http.StatusNotModified, nil)
+	}
+	_, err := c.Exec(r.Context(), &api.ExecRequest{
+		Target: &api.Target{Key: c.mainKey()}, Argv: c.argv(), Tag: labelMark, Background: true, MaxOutput: anyOutput,
+		KeepStdin: c.OpenStdin, Pty: terminal(c.Tty, c.ConsoleSize),
+	}, client.Output{})
+	if err != nil && c.AutoRemove {
+		_ = c.Destroy(h.life)
+	}
+	return done(w, err)
+}
+
+// An end is how a command has ended: with an exit code, or with a fault that must not be taken for one.
+type end struct {
+	code  int32
+	fault error
+}
+
+func (c *container) endOf(res *client.Result, err error) end {
+	// Docker has no limit unless one is asked for, so only then is a kill at ours the program's own doing.
+	if res.Exit != nil && (err == nil || api.KindOf(err) == api.OutOfMemory && c.Memory > 0) {
+		if res.Exit.OomKills > 0 && c.Memory <= 0 {
+			return end{fault: api.Errorf(api.OutOfMemory, "a process was killed at the default limit of memory; give the container --memory")}
+		}
+		return end{code: res.Exit.Code}
+	}
+	return end{fault: err}
+}
+
+// await returns once a command has ended.
+func (c *container) await(ctx context.Context, command string) end {
+	return c.endOf(c.AttachFromNow(ctx, command, client.Output{Stdout: io.Discard, Stderr: io.Discard}))
+}
+
+// awaitStart returns the entry of the main command, once there is one.
+func (h *Handler) awaitStart(ctx context.Context, c *container) (main *api.LogEntry, err error) {
+	err = poll(ctx, func() (bool, error) {
+		main, err = h.liveEntry(ctx, c)
+		return main != nil, err
+	})
+	return main, err
+}
+
+func (h *Handler) awaitEnd(ctx context.Context, c *container) end {
+	main, err := h.awaitStart(ctx, c)
+	if err == nil && main.Exit == nil {
+		c.await(ctx, c.mainKey())
+		err = poll(ctx, func() (bool, error) {
+			main, err = h.liveEntry(ctx, c)
+			return main.GetExit() != nil, err
+		})
+	}
+	if err != nil {
+		return end{fault: err}
+	}
+	return c.loggedEnd(main)
+}
+
+// loggedEnd reads the log, which keeps an end for longer than a command's result is kept.
+func (c *container) loggedEnd(entry *api.LogEntry) end {
+	var err error
+	if entry.Error != "" && entry.Exit.OomKills == 0 {
+		err = api.Errorf(api.LimitExceeded, "%s", entry.Error)
+	}
+	return c.endOf(&client.Result{Exit: entry.Exit}, api.Verdict(entry.Exit, api.FailureOf(err)))
+}
+
+func (h *Handler) wait(w http.ResponseWriter, r *http.Request, c *container) error {
+	if condition := r.URL.Query().Get("condition"); condition == "" || condition == "not-running" {
+		now, err := h.state(r.Context(), c)
+		if err == nil && now.status != created {
+			now.end = h.awaitEnd(r.Context(), c)
+		}
+		if err = cmp.Or(err, now.fault); err != nil {
+			return err
+		}
+		return reply(w, http.StatusOK, object{"StatusCode": now.code})
+	}
+	// The CLI starts the container once it has these headers.
+	_ = reply(w, http.StatusOK, nil)
+	_ = http.NewResponseController(w).Flush()
+	ended := h.awaitEnd(r.Context(), c)
+	if ended.fault != nil {
+		// The CLI shows this. docker-py would return it like any other, so the answer is left unfinished.
+		_ = json.NewEncoder(w).Encode(object{"StatusCode": -1, "Error": object{"Message": statusOf(ended.fault).message}})
+		abort(w)
+	}
+	_ = json.NewEncoder(w).Encode(object{"StatusCode": ended.code})
+	return nil
+}
+
+func (h *Handler) kill(w http.ResponseWriter, r *http.Request, c *container) error {
+	signal, err := parseSignal(cmp.Or(r.URL.Query().Get("signal"), "KILL"))
+	if err == nil {
+		_, err = h.checkRunning(r.Context(), c)
+	}
+	if err != nil {
+		return err
+	}
+	return done(w, h.signalMain(r.Context(), c, signal))
+}
+
+func (h *Handler) signalMain(ctx context.Context, c *container, signal int32) error {
+	if err := c.note(ctx, signalNote); err != nil {
+		return err
+	}
+	// One that an exec has ended may be forgotten by now.
+	if err := c.Signal(ctx, c.mainKey(), signal); api.KindOf(err) != api.NotFound && (err != nil || signal != int32(unix.SIGKILL)) {
+		return err
+	}
+	c.await(ctx, c.mainKey())
+	return h.endContainer(ctx, c)
+}
+
+func (h *Handler) stop(w http.ResponseWriter, r *http.Request, c *container) error {
+	ctx, seconds := r.Context(), *cmp.Or(c.StopTimeout, new(10))
+	signal, err := parseSignal(cmp.Or(r.URL.Query().Get("signal"), c.StopSignal, "TERM"))
+	if err != nil {
+		return err
+	}
+	if t := r.URL.Query().Get("t"); t != "" {
+		if seconds, err = strconv.Atoi(t); err != nil {
+			return api.Errorf(api.Invalid, "t must be a number of seconds")
+		}
+	}
+	switch _, err := h.checkRunning(ctx, c); {
+	case api.KindOf(err) == api.SandboxLost && c.AutoRemove:
+		return done(w, c.Destroy(ctx))
+	case api.KindOf(err) == api.SandboxLost || errors.Is(err, errNotRunning):
+		return reply(w, http.StatusNotModified, nil)
+	case err != nil:
+		return err
+	}
+	if err := h.signalMain(ctx, c, signal); err != nil {
+		return err
+	}
+	if seconds < 0 {
+		seconds = math.MaxInt32
+	}
+	patience, cancel := context.WithTimeout(ctx, time.Duration(seconds)*time.Second)
+	defer cancel()
+	c.await(patience, c.mainKey())
+	return done(w, h.signalMain(ctx, c, int32(unix.SIGKILL)))
+}
+
+func resize(w http.ResponseWriter, r *http.Request, c *container) error {
+	return resizeExec(w, r, execution{container: c, key: c.mainKey()})
+}

@@ -1,0 +1,186 @@
+package docker
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// waivedKey is for the options that a DOCKER_HOST names after /without/. They are left out, and not refused. None is by default, as a
+// task that needs one would then be scored wrongly. Name one that a framework sends for all tasks, if yours do not need it. It gains no
+// speed. See journal/docker-api.md.
+type waivedKey struct{}
+
+// decode reads a request's body into a struct. An option that is set, and has no field there, is refused by name.
+func decode(r *http.Request, into any) error {
+	var text json.RawMessage
+	var all object
+	err := json.NewDecoder(io.LimitReader(r.Body, maxJSON)).Decode(&text)
+	if errors.Is(err, io.EOF) {
+		return nil
+	} else if err = cmp.Or(err, json.Unmarshal(text, &all), json.Unmarshal(text, into)); err != nil {
+		return api.Errorf(api.Invalid, "the body is not the JSON of this call, in at most %d bytes: %v", maxJSON, err)
+	}
+	_, _ = io.Copy(io.Discard, r.Body) // or its last newline would be a command's input
+	waived, _ := r.Context().Value(waivedKey{}).([]string)
+	names := slices.DeleteFunc(unknownOptions(all, reflect.TypeOf(into).Elem(), ""), func(name string) bool { return slices.Contains(waived, name) })
+	if list := strings.Join(names, ","); list != "" {
+		return unsupported(list + " (if your tasks do not need that, add /without/" + list + " to DOCKER_HOST)")
+	}
+	return nil
+}
+
+func unknownOptions(options object, known reflect.Type, path string) (names []string) {
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		field, ok := known.FieldByNameFunc(func(field string) bool { return strings.EqualFold(field, name) })
+		if inner, isObject := options[name].(object); ok && isObject && field.Type.Kind() == reflect.Struct {
+			names = append(names, unknownOptions(inner, field.Type, path+name+".")...)
+		} else if !ok && isSet(path+name, options[name]) {
+			names = append(names, path+name)
+		}
+	}
+	return names
+}
+
+// unset has the values, other than zero, that only repeat a default.
+var unset = map[string]any{
+	"HostConfig.RestartPolicy.Name": "no", "HostConfig.MemorySwappiness": -1.0, "HostConfig.LogConfig.Type": "json-file",
+}
+
+func isSet(path string, value any) bool {
+	switch value := value.(type) {
+	case object:
+		for name, inner := range value {
+			// Volumes and ports are sets, whose names are all that they say.
+			if isSet(path+"."+name, inner) || strings.Contains(name, "/") {
+				return true
+			}
+		}
+		return false
+	case []any:
+		return len(value) > 0
+	}
+	return value != nil && value != unset[path] && !reflect.ValueOf(value).IsZero()
+}
+
+// words is a command, which may also be given as one string.
+type words []string
+
+func (w *words) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		text = slices.Concat([]byte("["), text, []byte("]"))
+	}
+	return json.Unmarshal(text, (*[]string)(w))
+}
+
+// process has the options that a container and an exec share.
+type process struct {
+	Cmd                                          words
+	Env                                          []string
+	User, WorkingDir                             string
+	Tty, AttachStdin, AttachStdout, AttachStderr bool
+}
+
+// env returns what is to be laid over the inherited variables.
+func (p process) env(inherited map[string]string) (map[string]string, error) {
+	env := map[string]string{}
+	for _, pair := range p.Env {
+		if name, value, ok := strings.Cut(pair, "="); ok {
+			env[name] = value
+		} else if _, has := inherited[name]; has {
+			return nil, unsupported("Env that unsets " + name)
+		}
+	}
+	return env, nil
+}
+
+type createRequest struct {
+	process
+	Image                                 string
+	Entrypoint                            words
+	Labels                                map[string]string
+	OpenStdin, StdinOnce, NetworkDisabled bool
+	StopSignal                            string
+	StopTimeout                           *int
+	HostConfig                            hostConfig
+}
+
+type hostConfig struct {
+	NetworkMode string
+	// A sandbox always has an init.
+	AutoRemove, Init   bool
+	Memory, MemorySwap int64
+	NanoCPUs           uint64
+	PidsLimit          int32
+	ConsoleSize        [2]uint32
+}
+
+// spec returns what the request changes of its image's.
+func (c createRequest) spec(image *api.Spec) (*api.Spec, error) {
+	host := c.HostConfig
+	if !slices.Contains([]string{"", "default", "bridge", "none"}, host.NetworkMode) {
+		return nil, unsupported("HostConfig.NetworkMode " + host.NetworkMode)
+	}
+	if host.MemorySwap != 0 && host.MemorySwap != host.Memory {
+		return nil, unsupported("HostConfig.MemorySwap")
+	}
+	startup := &api.Startup{Entrypoint: c.Entrypoint, Cmd: c.Cmd}
+	if len(c.Entrypoint) == 0 && len(c.Cmd) == 0 {
+		startup.Cmd = image.GetStartup().GetCmd()
+	}
+	if c.Entrypoint == nil {
+		startup.Entrypoint = image.GetStartup().GetEntrypoint()
+	} else if slices.Equal(c.Entrypoint, words{""}) {
+		startup.Entrypoint = nil
+	}
+	if len(startup.Entrypoint)+len(startup.Cmd) == 0 {
+		return nil, api.Errorf(api.Invalid, "no command specified")
+	}
+	env, err := c.env(image.GetEnv())
+	return &api.Spec{
+		Env: env, User: c.User, Workdir: c.WorkingDir, Startup: startup,
+		Network: &api.Network{Open: host.NetworkMode != "none" && !c.NetworkDisabled},
+		Limits: &api.Limits{
+			// Docker's images have no limits, so a committed one passes on none below the defaults.
+			MemoryMb:  cmp.Or(uint64(max(host.Memory, 0)+1<<20-1)>>20, max(image.GetLimits().GetMemoryMb(), api.DefaultMemoryMB)),
+			Processes: cmp.Or(uint32(max(host.PidsLimit, 0)), max(image.GetLimits().GetProcesses(), api.DefaultProcesses)),
+			Cpus:      cmp.Or(uint32(min((host.NanoCPUs+1e9-1)/1e9, api.MaxCPUs+1)), max(image.GetLimits().GetCpus(), api.DefaultCPUs)),
+		},
+	}, err
+}
+
+func checkPlatform(r *http.Request) error {
+	if platform := r.URL.Query().Get("platform"); !slices.Contains([]string{"", "linux", "linux/amd64", "linux/x86_64"}, platform) {
+		return unsupported("the platform " + platform)
+	}
+	return nil
+}
+
+func parseSignal(name string) (int32, error) {
+	if number, err := strconv.ParseInt(name, 10, 32); err == nil {
+		return int32(number), nil
+	}
+	if signal := unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(name), "SIG")); signal != 0 {
+		return int32(signal), nil
+	}
+	return 0, api.Errorf(api.Invalid, "invalid signal: %.40s", name)
+}
+
+// terminal returns the size of a command's terminal, or nil if it has none.
+func terminal(tty bool, size [2]uint32) *api.Window {
+	if !tty {
+		return nil
+	}
+	return &api.Window{Rows: size[0], Cols: size[1]}
+}

@@ -1,0 +1,18 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/forkyard/forkyard/internal/gateway/e2b"
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/wire/mux"
+)
+
+// multiplexed lets a client make its calls over one connection. That may be silent for any time, as a trainer may block its event loop.
+func (g *Gateway) multiplexed(handler http.Handler) http.Handler {
+	return mux.Server{
+		Handler: handler,
+		Offered: func(r *http.Request) bool { return g.ledger.Level() >= level.Two && !e2b.ForSandbox(r) },
+		Admit:   g.guard,
+	}
+}

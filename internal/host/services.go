@@ -1,0 +1,21 @@
+package host
+
+import (
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// moveServicesLocked gives new addresses to the services of a sandbox that is ours already. A claim does that for any other.
+func (h *Host) moveServicesLocked(b *box, moved map[string]*api.Service) error {
+	if h.ownLocked(b) != nil || b.record.Spec.WithMoved(moved) == b.record.Spec {
+		return nil
+	}
+	err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
+		next.Spec = next.Spec.WithMoved(moved)
+		return ledger.Commit{}, nil
+	})
+	if in := b.live.Load(); err == nil && in != nil {
+		in.Services().Set(b.record.Spec.Services)
+	}
+	return err
+}

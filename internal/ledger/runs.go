@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// A Run is a trainer's lease on the sandboxes and snapshots that have its label. Removing them cannot be undone, so a janitor
+// first marks the run as ending, if it is unchanged. From then on it cannot be renewed until all of it is gone.
+type Run struct {
+	Name   string
+	Rev    int64
+	record *recordpb.Run
+}
+
+func runKey(name string) string { return runPrefix + DeriveID("run", name) }
+
+// Labels are those of all that belongs to it.
+func (r Run) Labels() map[string]string { return map[string]string{api.LabelRun: r.Name} }
+
+// Lapsed reports whether its sandboxes are to be paused.
+func (r Run) Lapsed(clock Clock) bool { return r.outlasts(clock, r.record.LeaseNs) }
+
+// Over reports whether it is to be removed.
+func (r Run) Over(clock Clock) bool {
+	return r.record.Ending || r.outlasts(clock, r.record.LeaseNs+r.record.KeepNs)
+}
+
+func (r Run) outlasts(clock Clock, ns int64) bool {
+	return clock.Over(r.Rev, time.Duration(ns), decodeTime(r.record.Renewed).Add(time.Duration(ns)))
+}
+
+func decodeRun(p kv.Pair) (Run, error) {
+	record := new(recordpb.Run)
+	err := unmarshal(p, record)
+	return Run{record.Name, p.Rev, record}, err
+}
+
+// Runs lists them all.
+func (l *Ledger) Runs(ctx context.Context) ([]Run, error) {
+	reply, err := l.readOne(ctx, kv.Prefix(runPrefix))
+	if err != nil {
+		return nil, err
+	}
+	return decodeAll(reply.Pairs, decodeRun)
+}
+
+// RenewRun begins or renews a lease.
+func (l *Ledger) RenewRun(ctx context.Context, name string, lease, keep time.Duration) error {
+	return l.setRun(ctx, name, &recordpb.Run{Name: name, Renewed: encodeTime(time.Now()), LeaseNs: int64(lease), KeepNs: int64(keep)})
+}
+
+// ForgetRun ends a lease, and removes nothing else.
+func (l *Ledger) ForgetRun(ctx context.Context, name string) error { return l.setRun(ctx, name, nil) }
+
+func (l *Ledger) setRun(ctx context.Context, name string, next *recordpb.Run) error {
+	for {
+		reply, err := l.readOne(ctx, kv.Get(runKey(name)))
+		if err != nil {
+			return err
+		}
+		was, err := decodeRun(reply.One())
+		switch {
+		case err != nil:
+		case was.record.Ending:
+			err = fmt.Errorf("%w: run %q has lapsed, and is being removed", ErrUnavailable, name)
+		case was.Rev == 0 && next != nil:
+			err = l.CheckSpace()
+		}
+		if err == nil {
+			_, err = l.swapRun(ctx, name, was.Rev, next)
+		}
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+}
+
+// swapRun deletes the run if next is nil.
+func (l *Ledger) swapRun(ctx context.Context, name string, rev int64, next *recordpb.Run) (int64, error) {
+	ch := new(change)
+	if ch.require(kv.Unchanged(runKey(name), rev), ErrConflict); next == nil {
+		ch.delete(runKey(name))
+	} else {
+		ch.put(runKey(name), mustMarshal(next))
+	}
+	return l.apply(ctx, ch)
+}
+
+// RemoveRun destroys a run's sandboxes, deletes its snapshots and forgets it. It fails with ErrConflict if the run has changed.
+// Each page is listed before the run is marked anew, so one who stalls never touches a later run of the same name.
+func (l *Ledger) RemoveRun(ctx context.Context, r Run) error {
+	for {
+		sandboxes, _, err := l.ListSandboxes(ctx, r.Labels(), "", MaxPage)
+		if err != nil {
+			return err
+		}
+		snapshots, _, err := l.ListSnapshots(ctx, r.Labels(), "", sweepPage)
+		if err != nil {
+			return err
+		}
+		if len(sandboxes)+len(snapshots) == 0 {
+			_, err = l.swapRun(ctx, r.Name, r.Rev, nil)
+			return err
+		}
+		if r.Rev, err = l.swapRun(ctx, r.Name, r.Rev, &recordpb.Run{Name: r.Name, Ending: true}); err != nil {
+			return err
+		}
+		if err := errors.Join(l.destroyUnchanged(ctx, sandboxes), unlessConflict(l.deleteSnapshots(ctx, snapshots))); err != nil {
+			return err
+		}
+	}
+}
+
+// DeleteSnapshots deletes a page of those that have the labels, and reports whether some may be left.
+func (l *Ledger) DeleteSnapshots(ctx context.Context, labels map[string]string) (more bool, err error) {
+	records, next, err := l.ListSnapshots(ctx, labels, "", sweepPage)
+	if err != nil {
+		return false, err
+	}
+	errs := l.deleteSnapshots(ctx, records)
+	return next != "" || errors.Join(errs...) != nil, unlessConflict(errs)
+}
+
+func (l *Ledger) deleteSnapshots(ctx context.Context, records []*Snapshot) []error {
+	commits := make([]Commit, len(records))
+	for i, s := range records {
+		commits[i].Delete = []Record{s}
+	}
+	return l.CommitEach(ctx, commits)
+}

@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// StoreMark ties etcd to its store. A collector raises Count in etcd, reads the roots
+// at that very revision, and writes Count to the store before it deletes
+// anything. So a store that is ahead of etcd means that etcd was restored, and
+// one that is behind Stored is the wrong store.
+type StoreMark struct {
+	Count uint64
+	// Stored is a count that is known to have reached the store.
+	Stored uint64
+	// Rev is when Count was raised.
+	Rev int64
+	// Moved says that Count was raised in another etcd cluster than this one.
+	Moved bool
+	// Restored says that a restore has been declared, and not yet cleared.
+	Restored bool
+
+	etcd        uint64
+	restoredRev int64
+	witness     Witness
+	eraRev      int64
+}
+
+// Era changes whenever a restore is declared.
+func (m StoreMark) Era() uint64 { return m.witness.era }
+
+// GetStoreMark reads the mark.
+func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
+	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey))
+	if err != nil {
+		return StoreMark{}, err
+	}
+	if err := l.checkCluster(res.Replies[3].One()); err != nil {
+		return StoreMark{}, err
+	}
+	var m recordpb.Mark
+	err = unmarshal(res.Replies[0].One(), &m)
+	mark := StoreMark{Count: m.Count, Rev: res.Replies[0].One().Rev, etcd: res.Cluster, restoredRev: res.Replies[2].One().Rev}
+	mark.Stored, _ = binary.Uvarint(res.Replies[1].One().Value)
+	mark.Moved, mark.Restored = mark.Rev != 0 && m.EtcdCluster != res.Cluster, mark.restoredRev != 0
+	mark.witness, mark.eraRev = decodeWitness(res.Replies[4].One(), res.Replies[5].One()), res.Replies[4].One().Rev
+	return mark, err
+}
+
+// RaiseStoreMark sets m's count, and clears any restore that m has seen. It fails
+// with ErrConflict if m is out of date.
+func (l *Ledger) RaiseStoreMark(ctx context.Context, m StoreMark, count uint64) (StoreMark, error) {
+	ch := new(change)
+	ch.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
+	ch.require(kv.Unchanged(restoredKey, m.restoredRev), ErrConflict)
+	ch.put(markKey, mustMarshal(&recordpb.Mark{Count: count, EtcdCluster: m.etcd}))
+	ch.delete(restoredKey)
+	rev, err := l.apply(ctx, ch)
+	return StoreMark{Count: count, Stored: m.Stored, Rev: rev, etcd: m.etcd}, err
+}
+
+// ConfirmStoreMark records that m's count is in the store.
+func (l *Ledger) ConfirmStoreMark(ctx context.Context, m StoreMark) error {
+	ch := new(change)
+	ch.put(storedMarkKey, binary.AppendUvarint(nil, m.Count))
+	_, err := l.apply(ctx, ch)
+	return err
+}
+
+// StoreMarkPrefix starts the name of an empty object in the store, which ends in a mark's count or is a Witness.
+// Each count has a name of its own, so a slow janitor cannot lower it.
+const StoreMarkPrefix = "mark/"
+
+// StoreMarkName is that of a count's object.
+func StoreMarkName(count uint64) string { return StoreMarkPrefix + strconv.FormatUint(count, 10) }
+
+// StoreMarkCounts returns the counts in the names that the store has under StoreMarkPrefix, and the highest.
+func StoreMarkCounts(names []string) (counts []uint64, top uint64) {
+	for _, name := range names {
+		if count, err := strconv.ParseUint(strings.TrimPrefix(name, StoreMarkPrefix), 10, 63); err == nil {
+			counts, top = append(counts, count), max(top, count)
+		}
+	}
+	return counts, top
+}
+
+// Behind reports whether etcd was restored and that is yet to be declared, given the store's names under StoreMarkPrefix from before m was read.
+func (m StoreMark) Behind(names []string) bool {
+	_, top := StoreMarkCounts(names)
+	latest, _ := Witnesses(names)
+	return latest.compare(m.witness) > 0 || !m.Restored && (m.Moved || top > m.Count)
+}
+
+// NoticeRestore declares a restore that the names under StoreMarkPrefix show. A host calls it before it registers, as it may be sooner than any janitor.
+func (l *Ledger) NoticeRestore(ctx context.Context, names []string) error {
+	m, err := l.GetStoreMark(ctx)
+	if err != nil || !m.Behind(names) {
+		return err
+	}
+	latest, _ := Witnesses(names)
+	return l.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev))
+}
+
+// DeclareRestore is for an operator who has restored etcd together with the store, of which nothing may be left to tell.
+func (l *Ledger) DeclareRestore(ctx context.Context) error {
+	m, err := l.GetStoreMark(ctx)
+	if err != nil {
+		return err
+	}
+	return l.declareRestored(ctx, m.witness.era, kv.Unchanged(eraKey, m.eraRev))
+}
+
+// declareRestored begins a later era than after, if the guard holds. That stops collection, voids every
+// incarnation, and so every upload, and raises every sandbox's generation.
+func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp) error {
+	ch := new(change)
+	ch.require(guard, ErrConflict)
+	ch.put(restoredKey, nil)
+	// Clients may have seen generations that etcd has forgotten, those of an earlier restore too. None rises as fast as time.
+	era := binary.AppendUvarint(nil, max(uint64(time.Now().UnixMilli()), after+1))
+	ch.put(floorKey, era)
+	ch.put(eraKey, era)
+	if _, err := l.apply(ctx, ch); err != nil && !errors.Is(err, ErrConflict) {
+		return err
+	}
+	return l.VoidRestored(ctx)
+}
+
+// VoidRestored marks dead every incarnation that is older than a declared
+// restore, if there is one, and then raises the generations. It finishes a
+// declaration that was cut short. Nobody can register until it has, so no sandbox runs meanwhile.
+func (l *Ledger) VoidRestored(ctx context.Context) error {
+	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(floorKey)}, Then: []kv.Op{kv.Get(floorKey), readMembers()}})
+	if err != nil || !res.Succeeded {
+		return err
+	}
+	floor := res.Replies[0].One()
+	members, err := decodeAll(res.Replies[1].Pairs, decodeStatus)
+	if err != nil {
+		return err
+	}
+	var changes []*change
+	for _, s := range members {
+		if s.State == Live {
+			ch, err := markDead(s)
+			if err != nil {
+				return err
+			}
+			changes = append(changes, ch)
+		}
+	}
+	if err := unlessConflict(l.applyEach(ctx, changes)); err != nil {
+		return err
+	}
+	if err := l.raiseGenerations(ctx, floor); errors.Is(err, ErrConflict) {
+		return l.VoidRestored(ctx) // a record has changed, or another has finished
+	} else if err != nil {
+		return err
+	}
+	return l.deleteUnchanged(ctx, []kv.Pair{floor})
+}
+
+// raiseGenerations tells every client that its sandbox may have gone back (rule 6).
+func (l *Ledger) raiseGenerations(ctx context.Context, floor kv.Pair) error {
+	generation, _ := binary.Uvarint(floor.Value)
+	raise := func(all []*Sandbox) []*Sandbox {
+		for _, s := range all {
+			if s.Generation < generation {
+				s.Generation, s.FromBackup = generation, true
+			}
+		}
+		return all
+	}
+	return l.eachPage(ctx, kv.Prefix(sandboxPrefix), func(pairs []kv.Pair) error {
+		var changes []*change
+		for _, p := range pairs {
+			all, err := decodeSandboxes(p)
+			if err != nil || !slices.ContainsFunc(all, func(s *Sandbox) bool { return s.Generation < generation }) { // nobody can use one that is damaged
+				continue
+			}
+			ch := new(change)
+			ch.require(kv.Unchanged(floorKey, floor.Rev), ErrConflict)
+			ch.require(kv.Unchanged(p.Key, p.Rev), ErrConflict)
+			if err := ch.rewrite(p, raise); err != nil {
+				return err
+			}
+			changes = append(changes, ch)
+		}
+		return errors.Join(l.applyEach(ctx, changes)...)
+	})
+}

@@ -1,0 +1,70 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
+	"github.com/forkyard/forkyard/internal/sandbox/service"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+)
+
+// Services has the sandbox's requests to its services.
+func (s *Sandbox) Services() *service.Table { return s.services }
+
+func (rt *Runtime) newServiceHost() *service.Host {
+	policy := egress.Policy{Deny: rt.denies, Private: rt.cfg.AllowPrivate, Services: rt.cfg.AllowServices}
+	return service.NewHost(service.HostConfig{
+		Dir: rt.cfg.Dir, AdmitDisk: rt.cfg.AdmitCapture,
+		Fenced: func() bool { return rt.cfg.Fenced != nil && rt.cfg.Fenced() },
+		Check: func(to netip.AddrPort) error {
+			if !policy.PermitsNamed(to) {
+				return service.ErrForbidden
+			}
+			if rt.egressClosed.Load() && !slices.Contains(policy.Services, to) {
+				return errors.New("the host cannot tell which addresses are the cluster's")
+			}
+			return nil
+		},
+	})
+}
+
+// forServices is a sandbox as package service sees it.
+type forServices struct{ *Sandbox }
+
+func (s forServices) StopDeadlines(d time.Duration) {
+	time.AfterFunc(d, s.stalls.Begin(stall.Pause, "a request to a service is being sent again"))
+}
+
+func (s forServices) LoseTo(cause error) { s.loseTo(cause) }
+
+func (s forServices) WakeForAnswer(ctx context.Context) bool {
+	return (!s.spec.GetStillBetweenCalls() || s.inCall()) && s.Wake(ctx) == nil
+}
+
+// name makes the services' names resolve. A sandbox that has put something else in the place of /etc/hosts still starts.
+func (s forServices) name() error {
+	if len(s.spec.Services) == 0 {
+		return nil
+	}
+	err := s.Disks.rootFS().NameServices(slices.Sorted(maps.Keys(s.spec.Services)))
+	if kind := api.KindOf(err); kind == api.Invalid || kind == api.NotFound {
+		s.warnings = append(slices.Clip(s.warnings), "its services have no names: "+api.FailureOf(err).Message)
+		return nil
+	}
+	return err
+}
+
+// listen returns nil for a sandbox with no services. It comes before a restore, which may connect.
+func (s forServices) listen(r *run) (*os.File, error) {
+	if len(s.spec.Services) == 0 {
+		return nil, nil
+	}
+	return r.jail.Network().ListenForServices()
+}

@@ -1,0 +1,126 @@
+package service
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"net/http/httputil"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
+)
+
+// Sending a request again, and holding an answer back, both cost a program time. This is rule 9 for that: commands' deadlines
+// stop for the first, a stream of events is kept alive through the second, and a program that gives up all the same is not scored.
+
+const (
+	// beatInterval is the most by which a held stream of events is more silent than its service.
+	beatInterval = 500 * time.Millisecond
+	// tolerated is how long a connection may take, and other bytes be held back, before that counts as a delay.
+	tolerated = time.Second
+	// toleratedBeats is the same for a stream of events. Some readers have a limit on the time between two, which comments do not renew.
+	toleratedBeats = time.Minute
+	// beat is a chunk with a comment, which readers of events skip.
+	beat   = "3\r\n:\n\n\r\n"
+	gaveUp = "a program gave up a request to a service that its host had had to send again, or whose answer it was holding back"
+)
+
+// lose says that the program has waited that long in vain, for no fault of its own.
+func (x *exchange) lose(lost time.Duration) {
+	x.delayed.Store(true)
+	x.excusedUntil = time.Now().Add(max(time.Until(x.excusedUntil), 0) + lost)
+	x.table.sandbox.StopDeadlines(time.Until(x.excusedUntil))
+}
+
+func (t *Table) noteHarm(reason string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.harm = reason
+}
+
+// TakeHarm says why what the sandbox has done must not be scored, if there is a new reason. It may be called under any lock.
+func (t *Table) TakeHarm() (reason string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, x := range t.open { // a command can end before the close of its connection is read
+		if x.delayed.Load() && hostend.Ready(x.file, unix.POLLRDHUP) {
+			x.reviewCloseLocked()
+		}
+	}
+	reason, t.harm = t.harm, ""
+	return reason
+}
+
+func (x *exchange) reviewCloseLocked() {
+	if x.delayed.Load() && !x.answering && !x.reviewed {
+		x.table.harm, x.reviewed = gaveUp, true
+	}
+}
+
+// takesBeats reports whether comments can come before res's body.
+func takesBeats(res *http.Response) bool {
+	kind, _, _ := mime.ParseMediaType(res.Header.Get("Content-Type")) // a bad one is no stream
+	return kind == "text/event-stream" && res.StatusCode == http.StatusOK && res.Header.Get("Content-Encoding") == "" &&
+		res.Request.ProtoAtLeast(1, 1) && res.Request.Method != http.MethodHead
+}
+
+// holdBack writes all of res to answer, but for a head that the program has had already.
+func (x *exchange) holdBack(res *http.Response, answer *message) error {
+	if !takesBeats(res) {
+		if x.streaming {
+			return unreachable{fmt.Errorf("it had begun a stream of events, and now answers %q", res.Status)}
+		}
+		defer time.AfterFunc(tolerated, func() { x.delayed.Store(true) }).Stop()
+		res.ProtoMajor, res.ProtoMinor, res.Close = 1, res.Request.ProtoMinor, true
+		return res.Write(answer)
+	}
+	defer time.AfterFunc(toleratedBeats, func() { x.delayed.Store(true) }).Stop()
+	head := bytes.NewBufferString("HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n")
+	res.Header.Del("Content-Length")
+	_ = res.Header.Write(head) // to memory
+	head.WriteString("\r\n")
+	if _, err := answer.Write(head.Bytes()); err != nil {
+		return err
+	}
+	beats, chunks := beater{x, head.Bytes()}, httputil.NewChunkedWriter(answer)
+	_, err := beats.Write(nil)
+	if err == nil {
+		_, err = io.Copy(io.MultiWriter(chunks, beats), res.Body)
+	}
+	if err == nil {
+		_, err = answer.Write([]byte("0\r\n\r\n"))
+	}
+	if x.streaming {
+		answer.sent = uint64(head.Len())
+	}
+	return err
+}
+
+// A beater is told of a stream's bytes, and shows the program that some have come.
+type beater struct {
+	*exchange
+	head []byte
+}
+
+func (b beater) Write(data []byte) (int, error) {
+	if time.Since(b.silentSince) < beatInterval {
+		return len(data), nil
+	}
+	b.silentSince = time.Now()
+	return len(data), b.use(unix.POLLOUT, func(fd int) error {
+		text := []byte(beat)
+		if !b.streaming {
+			text = append(bytes.Clone(b.head), beat...)
+		}
+		n, err := unix.SendmsgN(fd, text, nil, nil, unix.MSG_NOSIGNAL)
+		if err == nil && n < len(text) { // it has read nothing for days
+			err = io.ErrShortWrite
+		}
+		b.streaming = b.streaming || err == nil
+		return err
+	})
+}

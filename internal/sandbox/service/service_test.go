@@ -1,0 +1,138 @@
+package service
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
+)
+
+// A program asks one service through a table, with no jail. Captures are tested in sdk/python/tests/test_services.py.
+type program struct {
+	*Table
+	t      *testing.T
+	client *http.Client
+}
+
+func (*program) WakeForAnswer(context.Context) bool { return false }
+func (*program) StopDeadlines(time.Duration)        {}
+func (p *program) LoseTo(cause error)               { p.t.Error(cause) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func start(t *testing.T, patience time.Duration, server *httptest.Server) *program {
+	host := NewHost(HostConfig{Dir: t.TempDir(), Fenced: func() bool { return false }, Check: func(netip.AddrPort) error { return nil }})
+	host.patience = patience
+	listener := must(net.Listen("tcp4", "127.0.0.1:0")).(*net.TCPListener)
+	defer listener.Close()
+	p := &program{t: t, client: &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("tcp4", listener.Addr().String())
+	}}}}
+	p.Table = host.NewTable(p, "box", map[string]*api.Service{"model": {Url: server.URL}}, nil, false)
+	if err := p.Connect(must(hostend.Adopt(must(listener.File()))), nil); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		p.Close()
+		server.Close()
+		if memory, disk := host.spool.Held(); memory+disk != 0 || p.bytes.Load() != 0 || host.connections.Load() != 0 {
+			t.Errorf("left are %d bytes, a count of %d, and %d connections", memory+disk, p.bytes.Load(), host.connections.Load())
+		}
+		host.Close()
+	})
+	return p
+}
+
+func (p *program) expect(method, path, body string, status int, part string) {
+	p.t.Helper()
+	res, err := p.client.Do(must(http.NewRequest(method, "http://model"+path, strings.NewReader(body))))
+	if err != nil {
+		p.t.Error(err)
+		return
+	}
+	defer res.Body.Close()
+	if got, err := io.ReadAll(res.Body); err != nil || res.StatusCode != status || !strings.Contains(string(got), part) {
+		p.t.Errorf("%s %s gave %d %.200q, %v", method, path, res.StatusCode, got, err)
+	}
+}
+
+func TestABrokenAnswerIsAskedForAgainUntilPatienceEnds(t *testing.T) {
+	var asked atomic.Int32
+	breaksTwice := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) <= 2 {
+			w.Write([]byte("half"))
+			w.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		}
+		w.Write([]byte("whole"))
+	})
+	impatient := start(t, 0, httptest.NewServer(breaksTwice))
+	impatient.expect("POST", "/", "x", 502, "unexpected EOF")
+	if impatient.TakeHarm() != "" {
+		t.Error("a request that breaks the service has earned an excuse")
+	}
+	start(t, time.Hour, httptest.NewServer(breaksTwice)).expect("POST", "/", "x", 200, "whole")
+}
+
+func TestAnUntrustedServerIsSentNothing(t *testing.T) {
+	p := start(t, time.Hour, httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it was asked") })))
+	if p.expect("GET", "/", "", 502, "certificate"); p.TakeHarm() == "" {
+		t.Error("that would be scored")
+	}
+}
+
+func TestUnusualAnswers(t *testing.T) {
+	p := start(t, time.Hour, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/moved":
+			http.Redirect(w, r, "http://"+r.Host+"/busy", http.StatusTemporaryRedirect)
+		case "/empty":
+			w.WriteHeader(http.StatusNoContent)
+		case "/endless":
+			for piece := make([]byte, 1<<20); r.Context().Err() == nil; {
+				w.Write(piece)
+			}
+		default:
+			http.Error(w, "at "+r.URL.Path, http.StatusServiceUnavailable)
+		}
+	})))
+	p.expect("POST", "/moved", "x", 503, "at /busy")
+	p.expect("HEAD", "/", "", 503, "")
+	p.expect("DELETE", "/empty", "", 204, "")
+	p.expect("GET", "/endless", "", 502, "64 MiB")
+}
+
+func TestHoldsLoseNothing(t *testing.T) {
+	p := start(t, time.Hour, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.Write(must(io.ReadAll(r.Body))) })))
+	var asking sync.WaitGroup
+	for i := range 8 {
+		asking.Go(func() {
+			for range 10 {
+				body := strings.Repeat("0123456789a", 1<<(2*i))
+				p.expect("POST", "/", body, 200, body)
+			}
+		})
+	}
+	ctx, done := context.WithCancel(t.Context())
+	go func() { asking.Wait(); done() }()
+	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		p.StopSockets()
+		must(p.Save(t.Context(), true))
+		p.StartSockets()
+	}
+}

@@ -1,0 +1,294 @@
+# Bugs
+
+One file for each: its ids, how it showed, its cause, its fix, its test and its cost. They are kept up to date. The open ones are in
+[known-issues.md](../../docs/known-issues.md). To find one by its id: `grep -lw MEM-1 journal/bugs/*`.
+
+- [An interrupted `ADD` of an archive fails at its second try](add-is-not-made-again.md)
+- [`ADD` reset the directories that its archive did not list](add-resets-directories.md)
+- [Calls that the host answers could be interrupted](answered-calls.md)
+- [Any reply with the status 200 counted as a stored pack](any-200-is-stored.md)
+- [Our Harbor provider loses the times of artifacts](artifacts-lose-their-times.md)
+- [A background job lost time, and nobody was told](background-time.md)
+- [A full loopback connection's backlog crosses to the receiver at a restore](backlog-crosses-at-a-restore.md)
+- [Bad replies were taken for damage in the store](bad-replies.md)
+- [A sandbox was blamed for a store that others had filled](blamed-for-the-store.md)
+- [A Dockerfile could use up a gateway's memory](build-memory.md)
+- [A built image keeps a step's `/etc/hosts` and `/etc/resolv.conf`](built-image-keeps-hosts.md)
+- [Cached file names stopped a host for good, and outlived their sandboxes](cached-names-stop-a-host.md)
+- [A blocked call moved to whatever had its descriptor's number](call-on-a-closed-descriptor.md)
+- [Some calls begin again after a restore](calls-after-restore.md)
+- [Under musl, a cancellation could be lost](cancel-in-a-stub.md)
+- [`chmod 644` of a running program, and rarer states of files, made a save impossible to restore](cannot-reopen.md)
+- [A capture failed while the host copied a large file up](capture-during-a-fill.md)
+- [Captures took memory that the budget did not count](capture-memory.md)
+- [A capture copied what forked workers shared, got them killed, and succeeded](capture-unshares-workers.md)
+- [Captures of offloaded sandboxes deadlocked each other](captures-deadlock.md)
+- [A process's child lost pages that its parent was freeing](child-loses-pages.md)
+- [Children expire before their fork is answered](children-expire-early.md)
+- [A fork succeeds with children that never ran](children-never-ran.md)
+- [Chromium hung once under `make torture`](chromium-hangs.md)
+- [A new gateway closed all egress, and that was scored](closed-egress-scored.md)
+- [After a restore of etcd, saves were acknowledged that leant on collected packs](collected-since-the-backup.md)
+- [A collection across an outage of the store stays undecided](collection-across-an-outage.md)
+- [A collection goes on deleting after etcd is restored](collection-outlives-a-restore.md)
+- [A comment among the API keys was a key](comment-is-a-key.md)
+- [A compaction passes the capacity, and fills the store](compaction-passes-capacity.md)
+- [A compose file was not read as Compose reads it](compose-differences.md)
+- [Making paged memory plain needs the area twice](conversion-needs-room.md)
+- [Copies changed other files, and a cut connection looked whole](copies-and-forwards.md)
+- [Builds gave another image than Docker's, and one could spoil the cache](copy-differs-from-docker.md)
+- [A core_pattern helper ran on a sandbox's bytes](core-pattern.md)
+- [The limiter killed a program for the pages that we had taken](counted-our-pages.md)
+- [CPU clocks and limits began again](cpu-clocks.md)
+- [A program took half of an upload to its port for the whole](cut-upload-looks-whole.md)
+- [Damage to one pack spread to strangers](damage-spreads.md)
+- [A damaged OCI layout was imported without an error](damaged-layer.md)
+- [Damaged scratch failed every later save](damaged-scratch.md)
+- [A host whose disk has died stays live](dead-disk.md)
+- [Dead TCP sockets came back as something else](dead-tcp-sockets.md)
+- [A sandbox can earn an excuse by delaying the start of its own command](delayed-start-is-excused.md)
+- [Directories' link counts, times and places change after a fork](directories-after-a-fork.md)
+- [The disk's limit depends on history](disk-limit-history.md)
+- [A sandbox is displaced again and again](displaced-again.md)
+- [A job stood still after its host had stopped, and that was scored](displaced-job.md)
+- [Denying F_NOTIFY fails one of CPython's tests](dnotify-denied.md)
+- [Dockerfiles built to another image than Docker's](dockerfile-differences.md)
+- [`download` wrote outside its destination](download-escape.md)
+- [A drain of a host that has just restarted pauses nothing](drain-after-restart.md)
+- [A drain said nothing of its host's death](drain-hides-a-crash.md)
+- [`tcdrain` failed, `pread` was short, `..` led to the root, and ids came again](drains-parents-and-ids.md)
+- [A thread that died at the wrong moment could fail a first write with `ETXTBSY`](dying-thread-fails-a-write.md)
+- [Through E2B, a sample can read ARG values](e2b-arg.md)
+- [E2B's `connect` after a preemption cuts a sandbox's life short](e2b-connect-after-a-preemption.md)
+- [E2B's `Sandbox.connect` ended a hold](e2b-connect-ends-hold.md)
+- [E2B's `commands.connect` skipped output across a pause](e2b-connect-gap.md)
+- [Through E2B, a gateway's first command in a held sandbox ended as a timeout](e2b-first-command.md)
+- [Through E2B, a fork after a loss went back in silence](e2b-fork-after-loss.md)
+- [Through E2B, a fork of a paused sandbox had it destroyed later](e2b-fork-wakes-its-parent.md)
+- [Through E2B, a hold of over a minute is scored](e2b-hold-of-a-minute.md)
+- [Replacing an API key cut off every E2B sandbox](e2b-key-rotation.md)
+- [A long list through E2B leaves out sandboxes](e2b-list-skips-sandboxes.md)
+- [A sandbox's /etc/passwd made an E2B listing use up a gateway's memory](e2b-listing-memory.md)
+- [Through E2B, a program that passed its own memory limit was not scored](e2b-memory-limit.md)
+- [E2B's pause after a drain did nothing, and the sandbox was destroyed](e2b-pause-after-drain.md)
+- [Through E2B, our faults still came as timeouts](e2b-timeouts.md)
+- [A pipeline that waited in `splice` could not be paused](earned-faults.md)
+- [A sandbox could earn a fault with its memory](earned-memory-faults.md)
+- [A list of names allowed any address](echoed-query.md)
+- [A capture drops a ^D that follows a literal return](end-of-file-behind-a-return.md)
+- [A capture that never ended wedged its pause group, `destroy` and the host's shutdown](endless-capture.md)
+- [An etcd that took no writes cost a host](etcd-without-writes.md)
+- [A restore that failed could let its programs run](failed-restore-runs.md)
+- [A host's failing disk was scored](failing-disk.md)
+- [Failover is late after an outage of etcd](failover-after-outage.md)
+- [Failover is late beside an etcd that is slow and stalls](failover-beside-a-stalled-etcd.md)
+- [Failover takes minutes beside a slow etcd](failover-beside-slow-etcd.md)
+- [On a busy machine the daemon blamed lazyfs for a wait of its own](false-silence.md)
+- [Faults were scored in Harbor's tasks of several steps, and under Inspect's `--score-on-error`](faults-in-steps.md)
+- [The text of /proc has other numbers than stat](fdinfo-numbers.md)
+- [The fence cut system calls short](fence-cuts-calls-short.md)
+- [A FIFO's new reader sees a hangup that only an older one should](fifo-hangs-up-early.md)
+- [The daemon's own signals made a file call's copy-up start afresh](file-call-copies-afresh.md)
+- [File calls behind a link into `/dev`, and a terminal's input that did not end](file-calls-behind-links.md)
+- [Under a limit on file size, a fork could not write to a larger inherited file](file-size-limit.md)
+- [A first write to a sparse file holds up the siblings that have it](fill-holds-siblings.md)
+- [A power cut during the first start](first-start-cut.md)
+- [A first write killed a reader, or failed under a debugger](first-write-hurts-readers.md)
+- [A first write by the child of a `vfork` stopped its sandbox for good](first-write-in-a-vfork.md)
+- [The first write to an inherited file failed with `EINTR` when a signal came](first-write-interrupted.md)
+- [Beside a flood, a retry does not get its large output](flood-drops-large-output.md)
+- [A flood of output pushed other commands' short results out](flood-drops-short-results.md)
+- [A flood of `madvise` earns `Unavailable`, or has init blamed](flood-earns-unavailable.md)
+- [A fork lacked the result of a job that had just ended](fork-lacks-result.md)
+- [A client that a forked worker inherited stalled its parent](forked-client.md)
+- [`forward` cuts an upload that waits for its server](forward-cuts-a-waiting-upload.md)
+- [A forwarded connection tries only one gateway](forward-tries-one-gateway.md)
+- [Lazily freed memory still counted](freed-memory-counts.md)
+- [Sandboxes that cannot be captured freeze their host](frozen-host.md)
+- [`fsck` believes a second janitor that has the wrong store](fsck-believes-a-wrong-store.md)
+- [After a restore of etcd, `fsck` misses packs that nothing needs](fsck-misses-what-nobody-needs.md)
+- [fsck in parts cannot outlast etcd's history](fsck-outlasted.md)
+- [A full disk lost writes that had succeeded](full-disk-loses-writes.md)
+- [Nothing refuses the fork that fills etcd](full-etcd.md)
+- [On forkyard up, a full host fences itself](full-host-fences-itself.md)
+- [Some futex calls gave EFAULT](futex-efault.md)
+- [A gateway that faced an empty etcd stayed ready, and found nothing](gateway-on-an-empty-etcd.md)
+- [A caller with no key could use up a gateway's memory](gateway-strangers.md)
+- [Generated code sees other inode numbers](generated-code.md)
+- [Our Harbor provider gave the agent its tests, and read three compose settings otherwise than Docker](harbor-compose-order.md)
+- [A verifier could not read private tests, and two compose settings were misread](harbor-tests-unreadable.md)
+- [Through E2B, Harbor scores what it should not](harbor-through-e2b.md)
+- [Harbor's own timeout after a pause was scored](harbor-timeout.md)
+- [A small writer was held for ever](held-for-ever.md)
+- [A held command waited with no error](held-in-silence.md)
+- [Neighbours used up the host's threads, and a bystander's failure was scored](host-threads.md)
+- [A wait for the host uses up an agent's time, and that is scored](host-uses-up-agents-time.md)
+- [A host that is cut from the store attracts work](host-without-store.md)
+- [A displaced sandbox never expires](immortal-sandboxes.md)
+- [Imports differed from their images](import-differences.md)
+- [An import from a pipe lacked its first files](import-from-a-pipe.md)
+- [One import of a small tar killed its host](import-memory.md)
+- [An import takes the room that is reserved for pauses](import-passes-capacity.md)
+- [Old and new processes see other inode numbers](inode-numbers.md)
+- [A capture changes the unread input of a terminal with `EXTPROC` or `PARMRK`](input-under-extproc-and-parmrk.md)
+- [With a bounded transcript, Inspect scores a fault in a long sample](inspect-bounded-transcript.md)
+- [Inspect's file calls need the working directory](inspect-files-need-a-directory.md)
+- [Inspect's second run got the task as it was before an edit](inspect-stale-task.md)
+- [A build step that we had interrupted was cached](interrupted-build-step.md)
+- [Three small gaps of the protocol](janitor-restarts.md)
+- [`up` replaced a user's keys, a failed rollback lost its sandbox, and a whole backup goes unnoticed](keys-rollbacks-and-whole-backups.md)
+- [Threads in large inherited directories killed lazyfs](large-directories.md)
+- [The last packet of a pipe came back as plain bytes](last-packet-of-a-pipe.md)
+- [On a crowded machine a sandbox was lost for its copies, and a stop timed out](late-on-a-crowded-machine.md)
+- [Output that went through `tee` was cut off at random](late-output.md)
+- [Three calls forget their keys](late-repeats.md)
+- [A late timerfd was saved as not set](late-timerfd.md)
+- [Touching or overwriting a loaded library changed its paged data](library-data-follows-copy-up.md)
+- [A capture adds ends of file to lines that end in `VEOL`, and cuts them](lines-that-end-in-veol.md)
+- [An `O_TMPFILE` that had been linked and was still open made a save impossible to restore](linked-tmpfile.md)
+- [A directory changed its order](listing-order.md)
+- [A capture drops every ^V beyond the first 4,095 bytes of a terminal's input](literal-next-is-dropped.md)
+- [Locks on `/dev/null` and the limit files were shared by all sandboxes of a host](locks-on-shared-inodes.md)
+- [Three races of a capture](locks-terminals-filters.md)
+- [`commands` and `forward` never get over a loss](loss-is-told-for-ever.md)
+- [Through E2B, a lost sample was a timeout, and Harbor's prebuilt templates were not guarded](lost-sample-through-e2b.md)
+- [A lost sandbox expires while its owner can neither renew nor resume it](lost-sandbox-expires.md)
+- [Sandboxes could use up the machine's terminals](machine-terminals.md)
+- [One sandbox's MADV_FREE stopped its neighbours](madv-free-flood.md)
+- [A file that was mapped again at the same address made a save impossible to restore](mapped-again.md)
+- [A shared mapping kept old bytes if a `chmod` came before the first write](mapping-after-chmod.md)
+- [A shared mapping missed writes through another name](mapping-by-another-name.md)
+- [The memory limit was not always kept](memory-limit-not-kept.md)
+- [More small differences of builds, copies and the E2B layer](more-small-differences.md)
+- [An mremap of several mappings moved some](mremap-of-several.md)
+- [Sockets name another peer or address once theirs has gone](names-of-dead-peers.md)
+- [A failed write to a hard link prevented every capture](no-link-count.md)
+- [Three things are shown otherwise than in a container](not-as-in-a-container.md)
+- [Notices piled up in the daemon](notices-pile-up.md)
+- [After an offload, workers that only read were killed](offload-multiplies-workers.md)
+- [After an upgrade, saves and images with no processes were refused](old-saves-without-processes.md)
+- [A connection that waits to be accepted takes its listener's later options](options-of-waiting-connections.md)
+- [Ready events and waiting threads change their order](order-of-events-and-waiters.md)
+- [An outage that used up an agent's time was scored](outage-uses-up-agents-time.md)
+- [An outage of etcd destroyed sandboxes whose owners were renewing them](outage-uses-up-lives.md)
+- [A command outlived its timeout](outlived-timeout.md)
+- [A command waited on its output for a caller that was away, while its timeout ran](output-blocks.md)
+- [Output that a fault kept from its caller was dropped, and that was scored](output-dropped.md)
+- [Ordinary output killed the daemon](output-memory.md)
+- [Through E2B, a sandbox that died at its own memory limit was excused](own-memory-limit-through-e2b.md)
+- [Through E2B, verifiers and Inspect score a rollout whose own timeout a pause has used up](own-timeouts-through-e2b.md)
+- [The janitor deletes packs that an operator has put back](packs-put-back-are-deleted.md)
+- [`fsck` took a proxy's page for an empty listing](page-taken-for-a-listing.md)
+- [A page that was gone failed every capture](page-that-is-gone.md)
+- [The pager's page tables had no bound for the host](pager-page-tables.md)
+- [A batch resume could crash the daemon if one of its sandboxes was waking](panic-in-batch-resume.md)
+- [A park marked robust mutexes in files as left by the dead](park-marks-robust-mutexes.md)
+- [A parked sandbox with a running command never woke](parked-and-never-woken.md)
+- [A capture cuts text that was pasted into a terminal](pasted-text-is-cut.md)
+- [A pause gave up on a sandbox for its size](pause-gives-up-for-size.md)
+- [A pause and a resume hid a loss that somebody else had recovered](pause-hides-a-loss.md)
+- [A pause by label missed the forks that were made during it](pause-misses-forks.md)
+- [A pause by label fails for the destroyed](pause-of-the-destroyed.md)
+- [A pause was refused when others had filled the disk](pause-on-a-full-disk.md)
+- [A sandbox that had used up its quota of pipe buffers was lost](pipe-quota.md)
+- [An open `/proc` file of a process that had ended lost the sandbox](proc-files-of-the-dead.md)
+- [/proc/PID/mem gave EIO](proc-mem.md)
+- [A proxy's 404 was taken for a missing pack](proxy-404.md)
+- [E2B's port proxy drops parameters of a query](proxy-drops-parameters.md)
+- [A queued fork is admitted without room](queued-fork-admitted.md)
+- [Status left two things out, and an import had one try](quiet-status.md)
+- [Rare answers that differ after a restore](rare-answers-differ.md)
+- [Six rare states lost the sandbox](rare-states-never-restore.md)
+- [A reader that came while the host copied a file up mapped the old bytes](reader-during-a-fill.md)
+- [A process whose first thread had exited kept reading a file's old bytes](reader-without-a-first-thread.md)
+- [A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted](redial-forgets-shutdown.md)
+- [The create that followed an import was refused for disk that was free](refused-after-an-import.md)
+- [A debugger keeps its sandbox from being paused](refused-pauses.md)
+- [Sandboxes expire while etcd's quota has their renewals refused](refused-renewals-use-up-lives.md)
+- [What has lost its name can come back in the wrong place](removed-names-lead-elsewhere.md)
+- [A repeated fork queues behind itself](repeated-fork-queues.md)
+- [A repeated rollback hides a later loss](repeated-rollback-hides-a-loss.md)
+- [A capture drops a connection that was reset before it was accepted](reset-before-accept.md)
+- [We reset a command's outside connections, and its failure was scored](reset-connections.md)
+- [A restore needed more processes than the sandbox had, so one near its limit was lost](restore-at-the-process-limit.md)
+- [A restore could need more room than the sandbox's disk had](restore-needs-more-disk.md)
+- [A restore gave each forked process its own copy, and was killed at the limit](restore-unshares-workers.md)
+- [A restored etcd rolls paused sandboxes back in silence](restored-etcd.md)
+- [A long command's result was thrown away as it ended](result-forgotten.md)
+- [A command that its host had killed could be scored](result-outlives-a-loss.md)
+- [Waiting commands kept a resume from being sent](resume-without-connection.md)
+- [Rollbacks fill etcd, and every host freezes](rollbacks-fill-etcd.md)
+- [Damaged scratch ends a sandbox whose memory is in the store too](saved-memory-is-read-from-scratch.md)
+- [Stopping our scope ended the sandboxes' programs, and that was scored](scope-signals-programs.md)
+- [Two offloads turned a buffer to zeros](second-userfaultfd.md)
+- [A program under ThreadSanitizer cannot be saved with a System V segment](segment-under-sanitizer.md)
+- [Through E2B, a separate verifier scored a trial that had met a fault](separate-verifier-through-e2b.md)
+- [`/dev/.shm` lost attributes, and a directory there refused every capture](shm-attributes.md)
+- [`shmdt` leaves most of a restored segment attached](shmdt-leaves-pieces.md)
+- [Reads that wait for more came back short](short-reads.md)
+- [Short silences of lazyfs were overcharged, or missed](short-silence-overcharged.md)
+- [Our slowness ended as a timeout](short-stalls.md)
+- [A writer never gets its SIGIO, and a terminal's reader gets one too many](sigio.md)
+- [A signalfd in a shared epoll no longer wakes its process](signalfd-wakes-another.md)
+- [A silent endpoint held a call for a minute](silent-endpoint.md)
+- [In Python, a resume by label rolled rollouts back in silence](silent-resume.md)
+- [After a long stall, a job that had nothing to do interrupted the next command](sleeper-taken-for-busy.md)
+- [A host is very slow before it refuses](slow-before-refusing.md)
+- [A slow first write was called `Uncapturable`](slow-copy-uncapturable.md)
+- [A slow restore fired a command's own timeout](slow-restore.md)
+- [A slow store was scored](slow-store.md)
+- [Small answers that differ after a restore](small-answers-differ.md)
+- [Small errors of the Python SDK](small-client-errors.md)
+- [Slips of the command line and of `upload`](small-client-slips.md)
+- [Small things change in silence](small-silent-changes.md)
+- [Smaller ways to hurt a neighbour](smaller-holes.md)
+- [Copying a smaller library over a loaded one made a pause impossible to resume](smaller-library-never-resumes.md)
+- [A later snapshot made our providers score a timeout that a pause had used up](snapshot-hides-a-pause.md)
+- [The file of a bound socket is a new one after a restore](socket-file-is-new.md)
+- [Every socket belonged to root after a restore](socket-owner.md)
+- [A command that waited in `splice` on its stdout stopped its timeout, and every capture](splice-on-stdout.md)
+- [A pipe that was filled by `splice` lost most of its bytes](spliced-pipe.md)
+- [A stale copy runs when its host wakes](stale-copy-runs.md)
+- [A warden that stood still acted on stale deadlines](stale-deadlines.md)
+- [A stale hint makes a sandbox unreachable](stale-hint.md)
+- [A stall could fail the first write to a mapped file](stall-fails-a-first-write.md)
+- [Discards starved a page fault](starved-fault.md)
+- [A restore killed a stopped process whose group had a zombie](stopped-job-killed.md)
+- [A stopped terminal or a full listen queue kept a sandbox from being paused](stopped-terminal-full-queue.md)
+- [A stopping host killed processes for a full disk, or a store that refused some reads](stopping-host-blames-the-sandbox.md)
+- [A running host saved into a store that the cluster had left, and `fsck` of a wrong store called everything missing](store-moved-under-a-host.md)
+- [A sandbox expires while its resume or its save waits for the store](store-outage-uses-up-lives.md)
+- [A host whose writes the store refuses looks healthy](store-refuses-writes.md)
+- [The directory store acknowledged a pack whose write had failed](store-write-error.md)
+- [A transfer that was half done swallows a reset](swallowed-reset.md)
+- [A thaw could miss a thread, and nobody was told](thaw-misses-a-thread.md)
+- [The first capture crashed a thread that waited next to a call site](thread-blocked-in-site.md)
+- [A stopped timer was started by a restore, and two other kinds of timer lost the sandbox](timers.md)
+- [Times and attributes change at a fork](times-and-attributes.md)
+- [An `O_TMPFILE` that has had its name can be given another](tmpfile-linked-twice.md)
+- [`download` joined two versions of a file](torn-download.md)
+- [Two first writes and a seek stopped a sandbox for good](two-first-writes-deadlock.md)
+- [A UDP socket with a datagram and an error refuses every save](udp-data-and-error.md)
+- [What waits in a UDP socket comes back changed, or not at all](udp-queue-differs.md)
+- [A request that could never be decoded was repeated as an outage](undecodable-request.md)
+- [A Unix socket with an error to report, or a locked file in flight, refuses every save](unix-socket-with-an-error.md)
+- [A sandbox that was ended while it woke could leave a process that nothing could kill](unkillable-process.md)
+- [An unlinked file keeps a link](unlinked-file.md)
+- [Input that waits for its reader is taken for an outage](unread-input-is-an-outage.md)
+- [An unread netlink reply kept a sandbox from being paused](unread-netlink-reply.md)
+- [No watchdog saw a restore that never ended](unwatched-deadlock.md)
+- [`forkyard up` deleted a directory called `env`](up-deletes-env.md)
+- [An upgrade cost every sandbox its processes](upgrade-loses-processes.md)
+- [An upload wrote through the links that a sandbox had left](upload-through-links.md)
+- [A capture drops what follows an urgent byte on a connection that is not accepted](urgent-byte-before-accept.md)
+- [Through E2B, verifiers and Inspect scored a program that we had interrupted](verifiers-reads-on.md)
+- [vmsplice kept evicted base pages alive](vmsplice-pins-bases.md)
+- [A parked sandbox with a full disk and an unlinked file could not wake](wake-on-a-full-disk.md)
+- [A pause fired timeouts on the wall clock](wall-clock-timeouts.md)
+- [A watch on a removed directory that was still in use kept a sandbox from being saved](watch-on-removed-directory.md)
+- [A watch reports a name of ours for a file that was unlinked and replaced](watch-sees-our-name.md)
+- [A watch in /sys refused every save, and a blocked timer's signals multiplied](watches-and-ticks.md)
+- [WebSockets outlived their clients](websockets-outlive-clients.md)
+- [Whose kill it was is guessed](whose-kill.md)
+- [A janitor with the wrong store lifts the capacity](wrong-janitor-lifts-the-capacity.md)
+- [A host with the wrong store acknowledged saves into it](wrong-store.md)

@@ -1,0 +1,22 @@
+# A parked sandbox with a running command never woke
+
+**Ids:** ST-2, HO-4. **Found by** the review of 20b9ba7.
+
+**How it showed.** A client and server on loopback, a terminal read with `VTIME`, or a command waiting for an HTTP answer was parked, stayed so on an empty host, and
+ended as `CommandTimeout`.
+
+**Cause.** A park set its alarm from the programs' own timers. These waited for one of the kernel's, or for a connection that the park had just reset.
+
+**Fix.** A sandbox has no time to sleep if a TCP socket is connecting, has bytes on their way, or has heard anything since it was seen to be idle; if a thread reads a
+terminal with `VTIME` or waits for a lease; or if it has an outside connection. It is then not parked as idle, and after any other park it asks to wake at once. If the
+park reset a connection, its running commands are `Interrupted`. For timers that nobody has thought of, a sandbox with a running command
+wakes within 4 s while a call waits for it.
+
+**Test.** `TestAParkedCommandWakes` (sandbox). Without the fix every case stayed parked.
+
+**Cost.** A command that sleeps for long is woken every 4 s if the host keeps parking it. Up to 4 s that a command loses to an unknown timer count against its
+timeout. A sandbox whose loopback connection is full is never parked as idle. The policy does not prefer sandboxes without connections.
+
+**Attempts to break it.** A reviewer who did not write the fix tried `TCP_CORK`, `SO_SNDTIMEO`, `accept` with `SO_RCVTIMEO`, a lingering `close`, `TCP_DEFER_ACCEPT`, `VTIME` with
+`readv` and `semtimedop`, in commands and background jobs. Those held. **One did not:** a loopback connection with a full window and `TCP_USER_TIMEOUT` times out in 4 s, and after a park had not in 20.
+That sandbox does wake: it is [another bug](backlog-crosses-at-a-restore.md), which has been fixed since.

@@ -1,0 +1,25 @@
+# Runs
+
+Measurements, reviews and checks, each of the commit that it names. The raw figures are in [reports](reports).
+
+- [Second attack review: changed tests, the pager, stubs, eth0 and tokens](attack-review-2.md)
+- [Third attack review: builds, ports, reused disks, `/dev` and deltas](attack-review-3.md)
+- [Attack review](attack-review.md)
+- [The baseline](baseline.md)
+- [Real projects beside a container](bench-real.md)
+- [The runs of `breadth`, on 8 to 400 hosts](breadth-runs.md)
+- [An independent check of the cures](check-of-the-cures.md)
+- [An independent check of /proc's text, alarms, group records and the rest](check-of-the-growth.md)
+- [The check of Docker's API, services, the trainer's SDK and the stream](check-of-the-third-growth.md)
+- [The pager and the policy at full size: slower](first-full-size-run.md)
+- [Forty real hosts, with a slow disk and a silent node](forty-hosts.md)
+- [An independent check after the pager and the policy were rewritten](independent-check-2.md)
+- [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
+- [A small main job for two hours](long-run.md)
+- [Runs of the main job, before and during the speed work](main-job-runs.md)
+- [Runs beside offenders](neighbour-runs.md)
+- [One host before the pager](performance-before-the-pager.md)
+- [Runs of the checks](promise-runs.md)
+- [What broke each promise at 20b9ba7](promises-at-20b9ba7.md)
+- [The soak, and what a second reader found](soak-and-review.md)
+- [A million sandboxes on three etcd members](three-members.md)

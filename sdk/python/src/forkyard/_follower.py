@@ -1,0 +1,125 @@
+"""The tries by which one caller follows a command."""
+
+from __future__ import annotations
+
+import binascii
+from typing import TYPE_CHECKING, Literal
+
+from ._transport import Stream
+from ._wire import Message
+from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
+from .types import Output
+
+if TYPE_CHECKING:
+    from .command import AsyncCommand
+
+STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
+
+
+class Follower:
+    """Fills a command's handle until the command ends or, if the request is for the background, until it starts.
+
+    It is no generator, as asyncio registers each of those, and every command comes this way.
+    """
+
+    def __init__(self, command: AsyncCommand, method: str, request: Message) -> None:
+        self._command, self._method, self._transport = command, f"Guest/{method}", command._sandbox._transport
+        self._target = command._sandbox._target(command.id if method == "Exec" else None)
+        self._target["generation"] = command._generation or self._target["generation"]
+        self._request = dict(request, target=self._target)
+        self._attempts, self._repeated = self._transport.attempts(), False
+        self._events: Stream | None = None
+
+    def __enter__(self) -> Follower:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._hang_up()
+
+    async def advance(self, to_output: bool) -> Output | None:
+        """Returns the next new output if asked to, and None at the end."""
+        while self._events or self._command._exit is None:
+            try:
+                events = self._events = self._events or self._try_again()
+                while True:
+                    while (event := events.take()) is not None:
+                        if (output := self._note(event)) and to_output:
+                            return Output(*output)
+                    if not await events.fill():
+                        break
+                if self._has_enough():
+                    break
+                raise Unavailable("the stream ended before the command did")
+            except ForkyardError as error:
+                self._hang_up()
+                if isinstance(error, Unavailable) and self._has_enough():
+                    break
+                await self._attempts.failed(self._excuse(error))
+                self._repeated = True
+        return None
+
+    def _hang_up(self) -> None:
+        if self._events:
+            self._events.close()
+            self._events = None
+
+    def _has_enough(self) -> bool:
+        return self._command._exit is not None or ("background" in self._request and self._command.pid is not None)
+
+    def _try_again(self) -> Stream:
+        command, request = self._command, self._request
+        # The offsets are this try's own, since several may follow one command at once.
+        self._offsets = offsets = {"stdout": command._received("stdout"), "stderr": command._received("stderr")}
+        if any(offsets.values()):
+            request = request | {f"{stream}Offset": at for stream, at in offsets.items()}
+            if any(command._skipped.values()):
+                request["cut"] = True
+        return Stream(self._transport, self._method, request)
+
+    def _note(self, event: Message) -> tuple[Literal["stdout", "stderr"], bytes] | None:
+        command = self._command
+        # Every try is told of the start, and empty events only say that the gateway is waiting.
+        if self._repeated and ("started" in event) == (command.pid is None):
+            self._attempts.progressed()
+        if "started" in event:
+            self._note_start(event["started"])
+        elif "exit" in event:
+            command._exit = event["exit"]
+        else:
+            for stream in STREAMS:
+                if stream in event and (data := binascii.a2b_base64(event[stream])):
+                    command._output[stream] += data[command._received(stream) - self._offsets[stream] :]
+                    self._offsets[stream] += len(data)
+                    return stream, data
+        return None
+
+    def _note_start(self, started: Message) -> None:
+        command = self._command
+        # From here on a retry must find this very state, or it would run the command again.
+        self._target["generation"] = command._generation = command._sandbox._observe(started)
+        self._request["begun"] = True
+        if self._transport.delays and command.pid is None:
+            self._transport.delays.waited_since(command._made + int(started.get("stalled", {}).get("ownUs", 0)) / 1e6)
+        command.pid = started.get("pid", 0)
+        if command._started:
+            command._started.set()
+        for stream in STREAMS:
+            if (begins := int(started.get(f"{stream}Offset", 0))) > self._offsets[stream]:
+                self._offsets[stream] = begins
+                command._skipped[stream] += max(0, begins - command._received(stream))
+
+    def _excuse(self, error: ForkyardError) -> Unavailable:
+        """Returns the reason for another try, or raises the error if it is final."""
+        if isinstance(error, Unavailable):
+            return error
+        if isinstance(error, Refused) and self._repeated:
+            return Unavailable(f"an earlier try may have started the command, and now {error}")
+        if isinstance(error, Refused | SandboxLost):
+            with self._command._sandbox._noting_loss(self._target):
+                raise error
+        if error._exit is not None or isinstance(error, Interrupted):
+            result = self._command._result({"code": -1} if error._exit is None else error._exit)
+            error.stalled = result.stalled
+            if isinstance(error, Interrupted | LimitExceeded):
+                error.result = result
+        raise error

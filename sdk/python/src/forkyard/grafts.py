@@ -1,0 +1,34 @@
+"""Files that new sandboxes take from other snapshots, with no copy."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Protocol
+
+from ._wire import Message
+from .errors import Invalid
+from .types import Image
+
+
+class _HasId(Protocol):
+    @property
+    def id(self) -> str: ...
+
+
+#: A snapshot or its id, or an `Image`.
+Source = _HasId | str | Image
+#: By the path that each is to have. A pair also gives the path within the source.
+Grafts = Mapping[str, Source | tuple[Source, str]]
+
+
+def encode_grafts(files: Grafts | None, mounts: Grafts | None) -> list[Message] | None:
+    grafts: list[Message] = []
+    for given, usual_path in (files, ""), (mounts, "/"):
+        for path, value in (given or {}).items():
+            source, source_path = value if isinstance(value, tuple) else (value, usual_path)
+            name = source.name if isinstance(source, Image) else getattr(source, "id", source)
+            if not isinstance(name, str):
+                raise Invalid(f"{path} must come from a snapshot or an image, not from {type(source).__name__}")
+            kind = "image" if isinstance(source, Image) else "snapshot"
+            grafts.append({"path": path, kind: name, "sourcePath": source_path})
+    return grafts or None

@@ -1,0 +1,320 @@
+"""A runtime backend for verifiers, and so prime-rl, that forks each rollout from a snapshot. See docs/verifiers.md."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import math
+import posixpath
+import re
+import shlex
+import uuid
+from collections.abc import AsyncIterator, Callable, Iterator
+from typing import Any, ClassVar
+from urllib.parse import urlsplit
+
+from pydantic import PositiveFloat, model_validator
+from verifiers.v1.configs.agent import AgentConfig
+from verifiers.v1.errors import SandboxError
+from verifiers.v1.interception.relay import RELAY_SOURCE
+from verifiers.v1.runtimes import (
+    CustomRuntimeConfig,
+    CustomRuntimeInfo,
+    NetworkPolicyConfig,
+    Program,
+    ProgramResult,
+    Runtime,
+    RuntimeBackend,
+    RuntimeProcess,
+    Snapshot,
+)
+from verifiers.v1.utils.aio import run_shielded
+from verifiers.v1.utils.loaders import load_harness
+
+from ._container import IDLE, LIFE, Container, Healthcheck, NotReady, Trial, Unsupported
+from ._transport import new_key
+from .client import AsyncClient
+from .command import AsyncCommand
+from .errors import ForkyardError, LimitExceeded, NotFound
+from .sandbox import AsyncSandbox
+from .sync import Client
+from .types import Result
+
+_THIS_JOB = uuid.uuid4().hex
+#: A host name, an address or a range.
+_RULE = re.compile(r"\*|(\*\.)?[\w.-]+|[\d.]+/\d+")
+
+
+class ForkyardConfig(CustomRuntimeConfig, NetworkPolicyConfig):
+    import_path: str = "forkyard.verifiers.ForkyardBackend"
+    image: str = "base"
+    #: By default the task's, the image's, or /app.
+    workdir: str | None = None
+    cpu: PositiveFloat | None = None
+    #: These two are in GiB.
+    memory: PositiveFloat | None = None
+    disk: PositiveFloat | None = None
+    gpu: str | None = None
+    #: A script that runs once, before the snapshot. Every rollout has its files, and the processes that it left.
+    setup: str | None = None
+    #: As in the agent's config. That harness is then installed once, and not in each rollout.
+    harness: dict[str, Any] | None = None
+    #: Processes with the same job share their snapshots, for a day. By default each has its own.
+    job: str | None = None
+    #: Forks this snapshot, in place of all the above.
+    snapshot: str | None = None
+    #: As in `AsyncClient.create`.
+    services: dict[str, str] = {}
+    labels: dict[str, str] = {}
+
+    @model_validator(mode="after")
+    def _refuse_other_rules(self) -> ForkyardConfig:
+        if self.block not in ([], ["*"]):
+            raise Unsupported("a list of destinations to block; list those to allow")
+        for rule in self.allow:
+            if not _RULE.fullmatch(rule):
+                raise Unsupported(f"the network rule {rule!r}; give a host name, an address or a range")
+        return self
+
+
+@contextlib.contextmanager
+def _as_sandbox_errors() -> Iterator[None]:
+    try:
+        yield
+    except (ForkyardError, NotReady, Unsupported) as error:
+        raise SandboxError(f"{type(error).__name__}: {error}") from error
+
+
+def _program_result(result: Result) -> ProgramResult:
+    return ProgramResult(result.exit_code, result.stdout, result.stderr)
+
+
+class ForkyardBackend(RuntimeBackend):
+    """One rollout's sandbox. After a fault of the cluster every call raises SandboxError, so it is never scored."""
+
+    config_class: ClassVar[type[CustomRuntimeConfig]] = ForkyardConfig
+    SUPPORTS_TASK_IMAGES = SUPPORTS_USER_SWITCHING = SUPPORTS_STOP_CONFIRMATION = True
+    SUPPORTS_MEMORY_LIMIT = SUPPORTS_DISK_LIMIT = SUPPORTS_MEMORY_SNAPSHOTS = True
+
+    def __init__(self, config: ForkyardConfig, name: str | None = None) -> None:
+        super().__init__(name)
+        self.config = config
+        self.info = CustomRuntimeInfo(**config.model_dump())
+        container = Container(
+            image=config.image,
+            entrypoint=IDLE,
+            healthcheck=Healthcheck("", 0, 0),
+            workdir=config.workdir,
+            cpus=math.ceil(config.cpu) if config.cpu else None,
+            memory_mb=math.ceil(config.memory * 1024) if config.memory else None,
+            disk_mb=math.ceil(config.disk * 1024) if config.disk else None,
+            network=True,  # until `prepare_execution`
+            services=config.services,
+        )
+        self._trial = Trial(container, {**config.labels, "verifiers.rollout": self.name})
+        self._is_gone = False
+
+    async def start(self) -> None:
+        c = self.config
+        with _as_sandbox_errors():
+            if c.gpu:
+                raise Unsupported("GPUs")
+            if c.snapshot:
+                await self._trial.restore(c.snapshot)
+            else:
+                identity = c.job or _THIS_JOB, c.setup, c.harness, c.labels, RELAY_SOURCE
+                await self._trial.start(c.image, identity, self._prepare)
+        self.info.id = self._trial.box.id
+        self.config = c.model_copy(update={"workdir": c.workdir or self._trial.workdir or "/app"})
+
+    async def _prepare(self) -> None:
+        box, runtime = self._trial.box, self.bind(env={})  # the task's variables are this rollout's alone
+        self.config = self.config.model_copy(update={"workdir": (await box.info()).spec.workdir or "/app"})
+        await box.mkdir(self._path("."))
+        if self.config.setup:
+            result = await self._trial.exec(self.config.setup, cwd=self.config.workdir)
+            if result.exit_code != 0:
+                raise NotReady(f"the runtime's setup has failed:\n{await box.log()}")
+        await runtime.prepare_uv_script(RELAY_SOURCE, activate=False)
+        if harness := AgentConfig.model_validate({"harness": self.config.harness}).harness:
+            await load_harness(harness).setup(runtime)
+
+    async def teardown(self) -> None:
+        if not self._is_gone:
+            with contextlib.suppress(ForkyardError):  # or else it expires
+                await self._trial.stop()
+                self._is_gone = True
+
+    def cleanup(self) -> None:
+        if hasattr(self._trial, "box") and not self._is_gone:
+            with Client(patience=5) as yard:
+                yard.destroy([self._trial.box.id])
+            self._is_gone = True
+
+    async def verify_stopped(self) -> None:
+        with _as_sandbox_errors():
+            await asyncio.to_thread(self.cleanup)
+
+    def _setting(self, runtime: Runtime, env: dict[str, str]) -> dict[str, Any]:
+        return {"env": runtime.process_env(env), "cwd": self.config.workdir, "user": runtime.user}
+
+    def _path(self, path: str) -> str:
+        return posixpath.join(self.config.workdir or "/", path)
+
+    @contextlib.asynccontextmanager
+    async def _box(self) -> AsyncIterator[AsyncSandbox]:
+        with _as_sandbox_errors():
+            async with self._trial.guarded() as box:
+                yield box
+
+    @contextlib.asynccontextmanager
+    async def _killed_if_cancelled(self, command: str) -> AsyncIterator[None]:
+        try:
+            with _as_sandbox_errors():
+                yield
+        except asyncio.CancelledError:
+            with contextlib.suppress(ForkyardError):  # the trial remembers a fault
+                await run_shielded(self._trial.kill_overdue(command))
+            raise
+
+    async def run(
+        self, runtime: Runtime, argv: list[str], env: dict[str, str], *, program: Program | None = None
+    ) -> ProgramResult:
+        setting, key = self._setting(runtime, env), new_key()
+
+        async def run_program(box: AsyncSandbox) -> Result:
+            assert program
+            return await _await_program(await box.start(argv, key=key, logged=False, **setting), program)
+
+        async with self._killed_if_cancelled(key):
+            call = self._trial.as_docker(run_program) if program else self._trial.exec(argv, key=key, **setting)
+            return _program_result(await call)
+
+    async def attach(self, runtime: Runtime, job: dict[str, Any], *, program: Program | None = None) -> ProgramResult:
+        async with self._killed_if_cancelled(job["command"]):
+            command = self._trial.box.command(job["command"])
+            return _program_result(await self._trial.as_docker(lambda _: _await_program(command, program or Program())))
+
+    async def exec(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> RuntimeProcess:
+        async with self._box() as box:
+            command = await box.start(argv, keep_stdin=True, logged=False, **self._setting(runtime, env))
+        return _Process(self, command)
+
+    async def run_background(self, runtime: Runtime, argv: list[str], env: dict[str, str], log: str) -> None:
+        async with self._box() as box:
+            script = f'exec "$@" >{shlex.quote(log)} 2>&1'
+            await box.start(["sh", "-c", script, "sh", *argv], **self._setting(runtime, env))
+
+    async def read(self, runtime: Runtime, path: str, max_bytes: int | None = None) -> bytes:
+        """A command reads it, so that the user's rights hold, and /proc and /dev/shm can be read."""
+        argv = ["cat"] if max_bytes is None else ["head", "-c", str(max_bytes)]
+        return await self._copy(runtime, [*argv, self._path(path)], b"")
+
+    async def write(self, runtime: Runtime, path: str, data: bytes) -> None:
+        script = 'mkdir -p "${1%/*}/" && cat >"$1"'
+        await self._copy(runtime, ["sh", "-c", script, "write", self._path(path)], data)
+
+    async def _copy(self, runtime: Runtime, argv: list[str], stdin: bytes) -> bytes:
+        async with self._box() as box:
+            result = await box.exec(argv, stdin=stdin, user=runtime.user, cwd="/", max_output=1 << 62, logged=False)
+        if result.exit_code != 0:
+            raise SandboxError(result.stderr.strip()[-500:])
+        return result.stdout_bytes
+
+    async def prepare_execution(self, routes: list[str] | None, network: NetworkPolicyConfig | None = None) -> None:
+        rules = ["*"] if routes is None else (network or self.config).allow
+        # Even an open network reaches a trainer's private address only if that is named.
+        hosts = {urlsplit(route).hostname or "" for route in routes or ()}
+        allow = sorted({*rules, *hosts} - {"*", "", "localhost", "127.0.0.1", *self.config.services})
+        async with self._box() as box:
+            await box._call("Yard/Update", network={"open": "*" in rules, "allow": allow})
+
+    async def snapshot(self, taken: Callable[[Snapshot], None] | None = None) -> Snapshot:
+        async with self._box() as box:
+            snapshot = Snapshot(id=(await box.snapshot(ttl=7 * LIFE)).id)
+        if taken:
+            taken(snapshot)
+        return snapshot
+
+    async def wait_snapshot(self, snapshot: Snapshot) -> int | None:
+        """A snapshot can be restored as soon as it has been taken."""
+        return None
+
+    @classmethod
+    async def discard(cls, snapshots: list[Snapshot]) -> list[str]:
+        freed = []
+        async with AsyncClient() as yard:
+            for snapshot in snapshots:
+                with contextlib.suppress(ForkyardError):
+                    await yard.snapshot(snapshot.id).delete()
+                    freed.append(snapshot.id)
+        return freed
+
+    @classmethod
+    def restore_config(cls, config: ForkyardConfig, snapshot: Snapshot) -> ForkyardConfig:
+        return ForkyardConfig(**config.model_dump() | {"snapshot": snapshot.id})
+
+
+async def _await_program(command: AsyncCommand, program: Program) -> Result:
+    program.job = {"command": command.id}
+    try:
+        return await command.wait()
+    except LimitExceeded as error:  # a fork has only the end of its output
+        if error.result is None:
+            raise
+        return error.result
+    except NotFound as error:
+        raise ForkyardError(f"the harness's program is gone: {error}") from error
+    finally:
+        program.job = None
+
+
+class _Process(RuntimeProcess):
+    def __init__(self, backend: ForkyardBackend, command: AsyncCommand) -> None:
+        self._backend, self._command = backend, command
+        self._pieces: dict[str, asyncio.Queue[bytes]] = {"stdout": asyncio.Queue(), "stderr": asyncio.Queue()}
+        self.stdout, self.stderr = self._read("stdout"), self._read("stderr")
+        self._ended = asyncio.ensure_future(backend._trial.as_docker(self._follow))
+        self._ended.add_done_callback(self._end_streams)
+
+    async def _follow(self, _: AsyncSandbox) -> Result:
+        async for piece in self._command:
+            self._pieces[piece.stream].put_nowait(piece.data)
+        return await self._command.wait()
+
+    def _end_streams(self, ended: asyncio.Future[Result]) -> None:
+        if not ended.cancelled():
+            ended.exception()  # nobody need ask how one has ended that went with its sandbox
+        for pieces in self._pieces.values():
+            pieces.put_nowait(b"")
+
+    async def _read(self, stream: str) -> AsyncIterator[bytes]:
+        while piece := await self._pieces[stream].get():
+            yield piece
+        await self.wait()  # a fault must not look like the end of the output
+
+    async def write(self, data: bytes) -> None:
+        async with self._backend._box():
+            await self._command.send(data)
+
+    async def wait(self) -> int:
+        try:
+            with _as_sandbox_errors():
+                return (await asyncio.shield(self._ended)).exit_code
+        except asyncio.CancelledError:
+            self._backend._trial.note_timeout()
+            raise
+
+    async def poll(self) -> int | None:
+        return await self.wait() if self._ended.done() else None
+
+    async def terminate(self) -> None:
+        await self._signal(15)
+
+    async def kill(self) -> None:
+        await self._signal(9)
+
+    async def _signal(self, number: int) -> None:
+        if not self._ended.done():
+            async with self._backend._box():
+                await self._command.kill(number)

@@ -1,0 +1,116 @@
+"""`files=` and `mounts=`."""
+
+import asyncio
+
+import pytest
+
+from forkyard import Invalid, NotFound
+
+LISTING = "cd {} && find . -printf '%p %y %m %U %T@ %l\\n' | sort && find . -type f | sort | xargs md5sum"
+#: Prints the inode numbers that several files have, other than by hard links.
+CLASHES = "find / -xdev \\( -type d -o -links 1 \\) -printf '%D %i\\n' | sort | uniq -d"
+
+
+async def sh(box, script):
+    result = await box.exec(script, timeout=120)
+    assert (result.exit_code, result.stderr) == (0, "")
+    return result.stdout
+
+
+async def after(snapshot, script):
+    """Returns a snapshot of a fork that has run the script."""
+    async with await snapshot.fork() as (child,):
+        await sh(child, script)
+        return await child.snapshot()
+
+
+@pytest.fixture
+async def task(box):
+    await sh(box, "mkdir -p /repo/src /tools; seq 99999 >/repo/src/a; echo b >/repo/b; echo honest >/tools/grade")
+    await sh(box, "echo other >/tools/other; ln -s repo /link")
+    return await box.snapshot()
+
+
+async def test_a_grader_gets_only_the_rollouts_directory(task):
+    (rollout,) = await task.fork()
+    await sh(rollout, "echo cheat >/tools/grade; cd /repo; mv b src/c; echo new >d; chown 7 d; ln -s d e")
+    graders = await task.fork(2, files={"/repo/": await rollout.snapshot()})
+    await sh(graders[0], "rm -r /repo")
+    assert await sh(graders[1], LISTING.format("/repo")) == await sh(rollout, LISTING.format("/repo"))
+    assert await graders[1].read("/tools/grade") == b"honest\n"
+    assert (await graders[1].info()).parent == task.id
+    number = "stat -c %i /repo/src/a"  # git's index goes by these
+    assert await sh(graders[1], number) == await sh(rollout, number)
+
+
+async def test_no_two_files_share_a_number(yard, labels, task):
+    moved = await after(task, "mv /tools/other /repo/; ln /tools/grade /repo/grade")
+    (box,) = await task.fork(files={"/repo": moved}, mounts={"/m/one": (task, "/repo"), "/m/two": (task, "/repo")})
+    assert await sh(box, CLASHES) == ""
+    await sh(box, "for f in /repo/other /repo/grade /m/one/b; do echo changed >>$f; done; mv /m/two/src /m/two/moved")
+    nested = await yard.create("base", labels=labels, mounts={"/data": await box.snapshot()})
+    await sh(nested, "echo again >>/data/m/one/b; mv /data/m /data/n")
+    await nested.pause()
+    assert await sh(nested, CLASHES) == ""
+    seen = await sh(nested, "cd /data; cat tools/* repo/grade n/*/b; wc -l <n/two/moved/a")
+    assert seen.split() == ["honest", "other", "honest", "changed", "b", "changed", "again", "b", "99999"]
+
+
+async def test_hard_links_within_a_graft_stay_links(task):
+    linked = await after(task, "ln /repo/b /repo/src/b2; ln /tools/other /repo/half")
+    (box,) = await task.fork(mounts={"/x": (linked, "/repo"), "/y": (linked, "/repo")})
+    await sh(box, "echo more >>/x/b; rm /x/half; exec 3</y/half; rm /y/half; sleep 999 >/dev/null 2>&1 &")
+    await box.pause()
+    seen = await sh(box, "cat /x/src/b2 /y/src/b2 /proc/$(pidof sleep)/fd/3; ls /x")
+    assert seen.split() == ["b", "more", "b", "other", "b", "src"]
+
+
+async def test_a_graft_outlives_its_sources(yard, task):
+    data = await after(task, "head -c 3000000 /dev/urandom >/repo/noise; md5sum /repo/noise >/repo/sum")
+    groups = await asyncio.gather(*(task.fork(files={"/repo": data}) for _ in range(4)))
+    await groups[0][0].pause()
+    await data.delete()
+    for graft in await yard.snapshots(labels={"forkyard.graft": ""}):
+        await yard.snapshot(graft.id).delete()
+    await yard.gc()
+    await yard.evict()
+    for (box,) in groups:
+        await sh(box, "md5sum -c /repo/sum")
+
+
+async def test_what_the_rollout_lacks_the_grader_lacks(task):
+    rollout = await after(task, "rm -r /repo; echo 42 >/answer")
+    (box,) = await task.fork(files=dict.fromkeys(["/repo", "/answer", "/no/such"], rollout))
+    assert await sh(box, "cat /answer; ls -d /repo /no 2>/dev/null; true") == "42\n"
+    with pytest.raises(NotFound, match="has no /repo"):
+        await task.fork(mounts={"/x": (rollout, "/repo")})
+
+
+async def test_processes_run_on_unless_their_files_go(box, task):
+    await sh(box, "cp /bin/cat /repo/cat")
+    cat = await box.start("cd /repo/src; exec 3<../b; ../cat; cat <&3", keep_stdin=True)
+    await sh(box, "until pidof cat; do sleep 0.01; done")
+    serving = await box.snapshot()
+    for script, path in ("rm /repo/b", "/repo/b"), ("rm /repo/cat; cp /bin/ls /repo/cat", "/repo/cat"):
+        with pytest.raises(Invalid, match=f'"{path}", which a process is using'):
+            await serving.fork(files={"/repo": await after(serving, script)})
+    (child,) = await serving.fork(files={"/repo": await after(serving, "echo B >/repo/b; mv /tools/other /repo")})
+    await child.command(cat.id).send("alive\n", close=True)
+    assert (await child.command(cat.id).wait()).stdout == "alive\nB\n"
+
+
+async def test_bad_grafts_make_nothing(yard, labels, task):
+    for path in "/", "repo", "/proc/x", "/a/../dev", "/link", "/link/b", "/repo/b/c", "/" + "x" * 256, "/a\0":
+        with pytest.raises(Invalid):
+            await task.fork(mounts={path: task})
+    with pytest.raises(Invalid, match="at most 16"):
+        await task.fork(mounts={f"/{n}": task for n in range(17)})
+    with pytest.raises(NotFound, match="gone"):
+        await task.fork(files={"/repo": "gone"})
+    assert len(await yard.sandboxes(labels=labels)) == 1
+
+
+async def test_an_image_is_mounted(yard, labels):
+    base = next(image for image in await yard.images() if image.name == "base")
+    box = await yard.create(labels=labels, mounts={"/opt/root": base})
+    assert await sh(box, "/opt/root/usr/bin/echo ran") == "ran\n"

@@ -1,0 +1,81 @@
+import asyncio
+import pickle
+
+import pytest
+
+from forkyard import Client, CommandTimeout
+
+
+async def said(shell, script):
+    result = await shell.run(script)
+    assert (result.exit_code, result.stderr) == (0, "")
+    return result.stdout
+
+
+@pytest.mark.parametrize("bash", [True, False])
+async def test_state_lasts_through_forks_and_pauses(box, bash):
+    if not bash:
+        await box.exec("rm /usr/bin/bash")
+    await said(
+        box.shell(), "mkdir '/a b'; cd /etc; cd '/a b'; export A=\"it's\n\\$1\"; B=é; umask 027; alias hi='echo hi'"
+    )
+    (child,) = await (await box.snapshot()).fork()
+    await said(box.shell(), "A=parent")
+    await child.pause()
+    shell = pickle.loads(pickle.dumps(child.shell()))
+    seen = await said(shell, "pwd; printenv A; echo $B $#; printenv B; umask; hi; cd -")
+    assert seen == "/a b\nit's\n$1\né 0\n0027\nhi\n/etc\n"
+    assert await said(child.shell("other"), "echo $PWD $A") == "/\n"
+
+
+@pytest.mark.parametrize("bash", [True, False])
+async def test_a_forks_variables_reach_it_unless_it_has_set_them(yard, labels, bash):
+    box = await yard.create(labels=labels, env={"SEED": "1", "SET": "1", "not a name": ""})
+    if not bash:
+        await box.exec("rm /usr/bin/bash")
+    await said(box.shell(), "SET=own")
+    (child,) = await (await box.snapshot()).fork(env={"SEED": "2", "SET": "2"})
+    for _ in range(2):
+        assert await said(child.shell(), "printenv SEED SET") == "2\nown\n"
+
+
+async def test_odd_states_lose_nothing(box):
+    shell = box.shell()
+    await said(shell, "shopt -s extglob\nf() { case a in @(b)|a) echo f; esac; }; shopt -u extglob; a-b() { :; }; A=1")
+    await said(shell, "set -o posix")
+    await said(shell, "ulimit -f 0; A=2")
+    assert await said(shell, "f; echo $A; shopt -q extglob || echo off") == "f\n1\noff\n"
+
+
+async def test_bash_keeps_more(box):
+    shell = box.shell(env={"GIVEN": "1", "GONE": "2"}, cwd="/tmp", user="nobody")
+    await said(shell, "shopt -s extglob\nf() { case $1 in @(a|b)) echo yes; esac; }; declare -A M=([k]=v); unset GONE")
+    await said(shell, "set -u -o pipefail; GIVEN=3; readonly R=4; IFS=:; trap true EXIT")
+    assert await said(shell, "f a; echo ${M[k]} $GIVEN ${GONE-unset} $R $PWD") == "yes\nv 3 unset 4 /tmp\n"
+    assert (await shell.run("false | true")).exit_code == 1
+    assert "line 2: nothing: command not found" in (await shell.run("true\nnothing")).stderr
+
+
+async def test_a_virtual_environment_stays_active(box):
+    shell = box.shell()
+    await said(shell, "python3 -m venv --without-pip /v && . /v/bin/activate")
+    assert await said(shell, "command -v python3; deactivate") == "/v/bin/python3\n"
+    assert await said(shell, "command -v python3") == "/usr/bin/python3\n"
+
+
+async def test_no_command_ends_it(box):
+    shell = box.shell()
+    assert (await shell.run("cd /etc; exit 3")).exit_code == 3
+    assert (await shell.run("if 'oops")).exit_code == 2
+    assert (await shell.run("A=1; set -e; false; A=2")).exit_code == 1
+    with pytest.raises(CommandTimeout):
+        await shell.run("cd /; sleep 999", timeout=0.2)
+    await asyncio.gather(*(shell.run("A=$((A + 1))") for _ in range(5)))
+    assert (await shell.run("cat; echo $PWD $A", stdin="in ")).stdout == "in /etc 6\n"
+    assert (await box.log()).entries[0].command == "cd /etc; exit 3"
+
+
+def test_without_await(labels):
+    with Client() as yard, yard.create(labels=labels) as box:
+        box.shell().run("cd /tmp")
+        assert pickle.loads(pickle.dumps(box.shell())).run("pwd").stdout == "/tmp\n"
