@@ -3,6 +3,7 @@
 One file for each key decision, written when it was made: the problem and how we knew, the options with their numbers,
 the choice, and the wrong guesses. An entry is not brought up to date when the code moves on; [docs/](../docs) is.
 Most early figures come from a machine that was shared and very busy, and say so. The prototypes are in commit e86b9c4.
+An *independent* check or review is one by a model that had not written what it checked.
 
 **Start here**
 - [The baseline](runs/baseline.md)
@@ -79,7 +80,7 @@ Most early figures come from a machine that was shared and very busy, and say so
 - [A host's three processes, and what a crash of one costs](host-processes.md)
 - [The path of a fork, and of a call](fork-path.md)
 - [Collection and compaction](collection-and-compaction.md)
-- [The soak, and what a second reader found](runs/soak-and-review.md)
+- [The soak, and what a second review found](runs/soak-and-review.md)
 - [What flaky tests were hiding](flaky-tests.md)
 - [Riding out etcd](riding-out-etcd.md); [files after a crash](salvage-after-a-crash.md); [a pause with a deadline](pause-with-a-deadline.md); [a gateway that hangs](hung-gateway.md)
 - [Periodic saves](periodic-saves.md)

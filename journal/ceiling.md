@@ -48,7 +48,7 @@ The test first read `/dev/zero`, and still failed under 3, with no charge having
 system call, and a read of `/dev/zero` then returns what it has. For a while the test read a regular file instead. That hid a
 wrong answer, so each thaw now happens under ptrace and the calls are finished ([attack review](runs/attack-review.md)).
 
-A second reader saw StallsGoUnnoticed fail twice, with `EINTR` from `epoll_wait`: a thaw had given up waiting for the last one to
+A second review saw StallsGoUnnoticed fail twice, with `EINTR` from `epoll_wait`: a thaw had given up waiting for the last one to
 be mended. We guessed at a slow machine and raised the wait from 250 ms to 3 s, and it still gave up in 2 runs of 6. Mending
 can run `mmap` in a thread, and a freeze in the middle of that waits for the very thaw that waits for it. Now all threads are
 held, and the next freeze with them, until those that can stop are mended. It then never gave up in 8 runs, and logs it if it does.

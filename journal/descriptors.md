@@ -1,6 +1,6 @@
 # Descriptors: one shared table, and no kernel state that programs cannot see
 
-The prototype (commit e86b9c4) restored five kinds of descriptor, and the JVM was the first program to need a sixth. Issue 3
+The prototype (commit e86b9c4) restored five kinds of descriptor, and the JVM was the first program to need a sixth. Our goal
 asks for all of them, without harming the sandbox that is captured. These are the decisions that shaped
 `internal/process/fds`. Where no figure is given, the rejected option was reasoned about and not built.
 

@@ -121,7 +121,7 @@ Of six runs of `.ci/run` between c8092cc and 697cf59, four failed: three as belo
 |---|---|---|
 | `MoreThanTheHostHasIsOutOfMemory` hung | The pool of 48 jails had grown to 16 MiB. Under a ceiling of 256 MiB that froze a lone sandbox just short of its own limit. | A small host keeps fewer jails (4c7714f). |
 | `OwnHoldsCountAgainstTheDeadline` | Inferred: the test ended the command itself 2 s after its deadline, and a deadline may wait that long for a slow lazyfs. | Only the deadline ends it now (23a8010). |
-| `OverfillInOneCall`, once, at a load of about 60, and once more since | By reading: each filler exited after its call, so the four need not have overlapped. | They keep their memory. The assertions are the same, which a second reader has checked. |
+| `OverfillInOneCall`, once, at a load of about 60, and once more since | By reading: each filler exited after its call, so the four need not have overlapped. | They keep their memory. The assertions are the same, which a second review has checked. |
 | `TestWritersAreHeldWhileStorageIsSpent`: an idle sandbox was held, in 2 runs of 24 beside a heavy writer | Inferred from the code: growth was counted from a stale sample of its memory. | The first sample in a shortage is fresh (d528109). Then 0 of 56. |
 | The same test: the held writer's disk changed by under 1 MiB, in two whole runs | **Not proved**, and 35 tries did not bring it back. Either a write was still under way, or writing the file back took a block for its extents. A forced `sync` changed nothing in 8 tries, which speaks against the second. | A hold waits up to a second for the freeze to be complete (bebd8e0). The test also compares the file's size, and syncs the file before it counts blocks. |
 
@@ -139,7 +139,7 @@ volatile, so that did nothing, and the kernel's own write-back could fall betwee
 Since [late repeats](bugs/late-repeats.md) were fixed, etcd keeps the key of a call for 15 minutes, and `TestEverythingIsGivenBack` waits for three. It now allows those keys, as it does a fork's, if each has its entry
 in the index of expiries. `TestTheKeyOfACallIsRememberedAndThenForgotten` shows that both go.
 
-## What a second reader made of the latest changes to tests
+## What a second review made of the latest changes to tests
 They read the changes, and ran nothing. What was then mended has not been read again.
 
 | Change | Finding | What was done |
@@ -156,7 +156,7 @@ In `make known` on c2fb212, the control of `test_a_resume_by_label_reports_what_
 A killed warden dies only when it next gets a processor, and its daemon with it. That took 2 ms on an idle machine. With the warden starved it took 0.1 to 0.5 s, and `true` succeeded three times of three.
 The host is within its term meanwhile, so the answer is true, and the next call was `SandboxLost`. The test now waits for the daemon's death.
 
-A third reader then read those repairs, and all of `room_test.go` since 20b9ba7. The repairs are at least as strict, though no case of `GoWithTheCommandThatTheyAreOn` has `SIGKILL` any more.
+A third review then read those repairs, and all of `room_test.go` since 20b9ba7. The repairs are at least as strict, though no case of `GoWithTheCommandThatTheyAreOn` has `SIGKILL` any more.
 **`TestWritersAreHeldWhileStorageIsSpent` is less strict than it was,** in two ways that are not mended. Its last command may be `Interrupted` for the hold, which [KN-2's fix](bugs/background-time.md) reports; the test should require that, and not
 just allow it. And growth of the disk is not seen while it waits for the write-back, though growth of the file is.
 
@@ -168,7 +168,7 @@ just allow it. And growth of the disk is not seen while it waits for the write-b
 | Tests of `internal/sandbox` | An interruption for a silent file server passes only if the test has itself seen a real stall of 200 ms (at first half a second; see below), while that command ran or in the 3 s since. |
 | `GoWithTheCommandThatTheyAreOn` | It has `SIGKILL` again, beside the normal exit. |
 
-A fourth reader, who wrote none of this, read these changes and ran nothing.
+A fourth review, also independent, read these changes and ran nothing.
 
 | Test | Against 134a32f | Against 20b9ba7 |
 |---|---|---|
@@ -192,16 +192,16 @@ ends with lazyfs's answer. That this was the cause is inferred, and no test forc
 
 `Marks/StayWhenAnotherCommandReportsTheFault` failed once at a load of 240. A mark's time came from two clocks, read in an order that could put it before a command which had begun first. They are now read in the other order; that this was the cause is inferred.
 
-A reader who did not write them read the second and third of those changes. `keeps_listings` is as strict. The window for stalls is wider by a command's pauses, so it is wider than at 134a32f where those last over 7 s; half a second of real stalls is still needed.
+An independent review read the second and third of those changes. `keeps_listings` is as strict. The window for stalls is wider by a command's pauses, so it is wider than at 134a32f where those last over 7 s; half a second of real stalls is still needed.
 
 Another independent reader agrees of those two. `keeps_listings` compares the same sums, and an error from `getdents` now fails it by a timeout. The window is wider than it was just before, but only by time in which the command was under way.
 They also read the later return of the bar to 200 ms. **That is less strict than the half second before it,** though it is the bar of 134a32f in a narrower window, and a stall of 200 ms may now excuse a report of over a second. With lazyfs stopped for 2.5 s, twice, a command was still `Interrupted` after that change, and with 0.15 s it was not.
 
-**Attempts to break it.** An independent tester read the change to the end of a silence, and the bar of 200 ms. **That bar is not as strict** as the half second before it, nor as 20b9ba7, which had no such excuse. A stall of 200 ms cannot justify an interruption,
+**Attempts to break it.** An independent check read the change to the end of a silence, and the bar of 200 ms. **That bar is not as strict** as the half second before it, nor as 20b9ba7, which had no such excuse. A stall of 200 ms cannot justify an interruption,
 so these tests now let pass the overcharge that the change is meant to end. The change is also partial: a sandbox that the host looks at only after the answer is still charged until that look. That was read, and not reproduced.
 On a real cluster, with and without 1,021 idle threads, lazyfs was stopped nine times. Stops of 0.6 and 0.8 s were scored, those of 1.5 and 3 s were `Interrupted`, and none was charged for more than it lasted.
 
-The same tester compared the plant `any blocked thread passes for an outage` with that of 20b9ba7. It replaces the same return with the same outage, applies once, and passes `go vet`. Its scenario was not run.
+The same check compared the plant `any blocked thread passes for an outage` with that of 20b9ba7. It replaces the same return with the same outage, applies once, and passes `go vet`. Its scenario was not run.
 
 **The bar is half a second again** (BZ-1), and the rest of the overcharge has [a fix and a test](bugs/short-silence-overcharged.md).
 
@@ -213,16 +213,16 @@ It failed once, in CI on d840b03, beside a second run of CI. It wrote 16 MiB to 
 The disk rightly reported the lost write. What wrote back early is not known; any `sync` on the machine could. The test was wrong, and now looks for no damage before the write.
 With an early write-back forced, the disk had that damage after the write in 12 runs of 12, and the new form passed them all.
 
-An independent tester checked that change. **It was less strict, and the test still failed now and then.**
+An independent check read that change. **It was less strict, and the test still failed now and then.**
 - A planted bug called a disk damaged as soon as it owed more than its host has, before any write was lost. The old form failed for it. The new one passed, as did the rest of the package.
 - On a busy machine 2 of about 250 runs failed. In the one whose output was kept, a write-back during the write had made the file system read-only, so the write itself failed.
 
 The test now allows an early error, of the write or of the disk, only if the host has really filled up. It fails for that planted bug, and for a capture that ignores damage.
 With write-backs forced during the write it passed 100 runs of 100: 47 had an early error, and 2 of those were the write's.
-Somebody who did not write that form read it. It keeps every check of the first form, and lets an early error pass only once the host is over half full.
+An independent review read it. It keeps every check of the first form, and lets an early error pass only once the host is over half full.
 
 ## The changes to tests since 4cffd5c
-An independent tester, who wrote none of them, read every line that was changed or removed in a test, and planted bugs.
+An independent check read every line that was changed or removed in a test, and planted bugs.
 
 | Change | Verdict | How it was checked |
 |---|---|---|
@@ -251,7 +251,7 @@ A control shows that the older host does start such a fork. That showed the bug 
 | `number_taken_by_a_file`, which is new | Inferred: the `SIGCHLD` of its own `system()` woke the waiting thread, so that Linux itself made the call again, late enough to meet the file. | That thread blocks signals. |
 | `transfers` and `gathered_transfers` | A thread did not stop within 10 s. One was found stopped just afterwards and one was runnable, so it is inferred that they got no processor. The capture was `Unavailable`, as documented. | Nothing. They can fail on a machine that is ten times overloaded. |
 
-An independent tester checked the change to `number_taken_by_a_file`. With no sandbox, and the waiting thread given a low priority on one processor, that thread met the file in 30 runs of 30, and in none once it blocked signals. The changed test passed 5 runs of 5, and failed all 5 without UC-3's fix.
+An independent check read the change to `number_taken_by_a_file`. With no sandbox, and the waiting thread given a low priority on one processor, that thread met the file in 30 runs of 30, and in none once it blocked signals. The changed test passed 5 runs of 5, and failed all 5 without UC-3's fix.
 
 `SignalsFailNoThreadThatWaitsForAFirstWrite` failed once outside CI, at a load of about 300, for one file of 26. It then passed 40 runs of 40 at a load of 70. That is probably the open part of [KN-6](bugs/first-write-interrupted.md),
 a waiter that comes before lazyfs has heard of the copy. The test is unchanged, and can fail on such a machine.
@@ -268,7 +268,7 @@ a waiter that comes before lazyfs has heard of the copy. The test is unchanged, 
 **The test was wrong.** Its background job waits seven minutes for the store, and the next command [must report that](bugs/background-time.md), after a pause too. The test (ce5db6df) is older than that fix (5583878d).
 It now demands the report of a first command, which is not recorded, and has the checker judge a second (8ef8cec5). Limits, timing, workload before that command, and the checker are unchanged.
 
-An independent tester, who did not write the change, found the system right and **the replacement less strict, and mended it.** It took any reason and any exit code, an `Interrupted` in place of another error, and any claim of lost time, and its call had no time limit.
+An independent check found the system right and **the replacement less strict, and mended it.** It took any reason and any exit code, an `Interrupted` in place of another error, and any claim of lost time, and its call had no time limit.
 The first command must now exit with 0, name the job and the store, and claim no more time than it took. No fault excuses the second. The mended test was run once, with the same seed and at a load of 100 to 215, and passed. No bug was planted to see it fail.
 
 ## Two failures of CI on b159e53, and two more from repeating its package
@@ -301,11 +301,11 @@ The test shares four cores with three other clusters. It takes 57 s alone, took 
 The machine was slower in the run that failed: an emulated guest booted in 67 s, not 29. Earlier runs took 39 to 55 s, so the fast run was the odd one. We do not know why.
 
 Turns are uneven: two sandboxes had not finished their first call while others were on their third. Our first guess, that a refused resume loses its place, was wrong.
-A second reader found that a displaced sandbox's wake goes to the back of the queue, and that its running call does not pass `AdmitCommand` again.
+A second review found that a displaced sandbox's wake goes to the back of the queue, and that its running call does not pass `AdmitCommand` again.
 
 | Try | Result |
 |---|---|
-| d350e1a4: the test is not parallel, so it has its lane's cores | Taken out. The second reader found it less strict, which the rule on fault tests forbids. |
+| d350e1a4: the test is not parallel, so it has its lane's cores | Taken out. The second review found it less strict, which the rule on fault tests forbids. |
 | 29ce9dd3: a command that is parked midway keeps its place for a few turns | Taken out. In CI 8 calls still timed out. Waits for wakes fell from 5,526 s to 3,384 in all, and waits for commands rose from 3,279 to 5,952. On one core, 26 calls timed out without it and 27 with it (one run each). |
 
 Not tried: giving a returning call a whole turn, and lengthening a turn by the time that it waited for cores.

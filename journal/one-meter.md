@@ -83,7 +83,7 @@ The one pair without a delay, from different VMs, puts the slowest group at 22.7
 The first two, and CHK-23, have [their own entry](own-timers.md), which came later.
 
 - A program's own timer is scored if it fires for a healthy store or for neighbours' cores. Interrupting for those would spoil rollouts on every busy host, and any sandbox could earn it.
-- A tester earned `Interrupted` from a healthy store at 30 ms, with endless random reads of an inherited file of 400 MiB beside a cache of 256. With a larger cache it timed out. And `reader & sleep 9` passed a timeout of 3 s.
+- A check earned `Interrupted` from a healthy store at 30 ms, with endless random reads of an inherited file of 400 MiB beside a cache of 256. With a larger cache it timed out. And `reader & sleep 9` passed a timeout of 3 s.
   A command that asks a cold server looks just the same, so waits are not kept apart by session. Scoring the timeout at the limit would end the first, and would score a large cold read instead. Neither is changed.
   Loops of `fsync`, direct writes, lookups, `exec` and dropped caches earned nothing, nor did a locked pipe.
 - On a disk below the least speed, as a spinning one is, a sandbox's own writes count as lost in part.

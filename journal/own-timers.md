@@ -15,7 +15,7 @@ With eight sandboxes on one core, 0.8 s of work under `timeout 4` ended with 124
 
 **Putting timers off was built, and was worse.** Each time that a sandbox had lost 0.2 s, its processes were asked for their timers, and one that was due within 3 s was set again, later by what had been lost.
 Both graders above then passed, so did `timeout 3 cat` of cold files that took over 4 s, and a spinner still ended with 124. We had reasoned that a timer may always fire late.
-But the clock and the sleeps ran on. A tester who had not written it got 6 wrong answers of 9 on a busy host, and none outside a sandbox: `timeout 2 sleep 3` ended with 0, and `alarm(2)` missed `sleep(5)`.
+But the clock and the sleeps ran on. An independent check got 6 wrong answers of 9 on a busy host, and none outside a sandbox: `timeout 2 sleep 3` ended with 0, and `alarm(2)` missed `sleep(5)`.
 `alarm(2)` also missed a loop that runs for 3 s by the clock, as tests of timeouts do. That can raise a reward.
 
 **So there is no cure.** When the alarm is due, three programs look the same: one that needs a little more CPU, one that runs until a time on the clock, and one that never ends.

@@ -10,7 +10,7 @@ and a torture can be of any length. Each is forked three generations deep (Postg
 tortured. A cycle lets it run for up to 100 ms, and then forks it to the other host, pauses it and resumes it there, or parks and
 wakes it; one in four takes a snapshot first and runs on. Garbage is collected meanwhile.
 
-The short form has the issue's programs and 8 cycles each. It took 181 s on two cores of a machine at a load of over 100, 73 s of it
+The short form has the main programs and 8 cycles each. It took 181 s on two cores of a machine at a load of over 100, 73 s of it
 installing; we never had an idle one. `make torture` adds apt-get, git, cargo, Jupyter, Chromium, watchers with `tail -f` and `-F`,
 ssh-agent with sudo, screen with less, and gdb with strace.
 
@@ -30,7 +30,7 @@ On a shared 32-core VM at loads of 80 to 640. Three generations passed for every
 | 26dfe2e, 12 cores | 24 x 450 = 10,800 | 0.3-1.4 s | rmtree, once ([device-numbers.md](device-numbers.md) has the fix that followed) |
 | 06bbee5, 12 cores | 24 x 450 = 10,800 | from 0.3 s to over 2 | 11 captures were `Unavailable`, and succeeded when the client tried again |
 
-The last run passed, with no difference and no refusal. But 11 captures in it timed out and were tried again, so **it is not the issue's
+The last run passed, with no difference and no refusal. But 11 captures in it timed out and were tried again, so **it is not the goal of
 10,000 cycles with no failure**; nor are there many cycles a second for one program. All were of Python, and nearly all waiting for a page.
 We suppose that running it on past page faults, the last fix for rmtree, can take the whole 10 s on a busy host: the run before had none.
 
@@ -53,8 +53,7 @@ with, and an idle fork holds at most one page more. Running Python on costs up t
 vim had read a line and not drawn it, and sat in `select` with no timeout. To poll, it waits for zero less the time between two
 readings of the clock, so a delay of 1 ms there makes it wait for ever. A lazy page or a capture is such a delay. Outside any sandbox,
 with one reading in 200 delayed by 2 ms, it hung 4 times in 508 lines. So the test asked more than vim gives. It now runs vim with
-a clock that moves only across `select`: no hang in 852 lines with the same delays. Keys, checks and limits are as before, and an
-engineer who did not write the change found it as strict for terminals. `busy.c` covers the clock. **Users' vim can still do this**,
+a clock that moves only across `select`: no hang in 852 lines with the same delays. Keys, checks and limits are as before, and an independent review found it as strict for terminals. `busy.c` covers the clock. **Users' vim can still do this**,
 until their next key, and more often than on a machine of its own.
 
 ## Open
@@ -100,7 +99,7 @@ prove that it was this one. If a client had yet to read from a server that had c
 `SO_REUSEADDR`, so the next server got `EADDRINUSE`. Three clean tortures had missed it, as Redis gets through only a round or two in each.
 
 **Python.** The script printed inside its pool's `with`. A replacement worker that is forked just then inherits the buffer. Outside any sandbox, with those forks delayed by up to
-300 ms, it printed twice in 38 runs of 300, and in none of 300 once the `print` came after the pool. Somebody who did not write that change found the test as strict.
+300 ms, it printed twice in 38 runs of 300, and in none of 300 once the `print` came after the pool. An independent review found the test as strict.
 
 **A stalled stream.** `keeps_tcp_backlog` timed out once on a loaded machine. While we peek at a send queue in repair mode, an acknowledgement that arrives makes the kernel count
 unsent data as sent. Nothing is lost, but the sandbox that runs on waits for a retransmission, which backs off while the window is shut: we saw 26 s. Under load, 5 captures of 900 left that timer

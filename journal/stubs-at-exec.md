@@ -78,11 +78,11 @@ All but the first were seen to fail before; the PostgreSQL test was not run on t
 The twelve changes, a cancellation and GNU `time` were also run by hand on glibc 2.41, and the changes on dynamic musl. Linux 6.12 was not run.
 
 ## What is left
-**Constant numbers made a wrong answer of their own,** which an independent tester found with no fork. `find -fstype overlay` matches nothing, and `-printf %F` says `unknown`, as the device is not in `mountinfo`.
+**Constant numbers made a wrong answer of their own,** which an independent check found with no fork. `find -fstype overlay` matches nothing, and `-printf %F` says `unknown`, as the device is not in `mountinfo`.
 `lsof` and `fuser` miss a process that only maps a file, and `lsof` drops the letter of a lock. On 4cffd5c6 that hit only processes from before a fork.
 The stub after `open` now [translates that text](bugs/fdinfo-numbers.md).
 
-The same tester found that a backtrace taken inside a redirected call, by gdb or a profiler's signal, ends there: stubs have no unwinding tables. That used to need a capture.
+The same check found that a backtrace taken inside a redirected call, by gdb or a profiler's signal, ends there: stubs have no unwinding tables. That used to need a capture.
 
 We know of no packaged program that meets the other rows. Each keeps its marked test.
 

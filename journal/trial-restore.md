@@ -64,5 +64,5 @@ So a save copies each file that is open for writing once more, and shared memory
 `BatchRequest` and `HostBatch` have a new field, and nothing stored has changed.
 
 ## Attempts to break it
-A reviewer who did not write it looked for false refusals. Thirteen programs under tight limits each went twice through a park, a snapshot, a park and a pause: among them
+An independent review looked for false refusals. Thirteen programs under tight limits each went twice through a park, a snapshot, a park and a pause: among them
 SQLite, deleted programs, a full disk, a pool at its limit on processes, a mapped sparse file of 1 TiB and 3,000 locks. None was refused or went untried. They did not try `or_files_only`.

@@ -51,7 +51,7 @@ The new fields are `Terminal.quoting`, `Pending.urgent_end`, `TCPSocket.bound`, 
 
 ## Tests
 The marked tests of those ids had failed, and pass. `fds/testdata/queued.py` has the other forms, and each refusal with its unharmed parent. All of those failed without the fixes.
-The author also compared 1,320 random terminals with twins that were left alone, through a snapshot, two forks and a park. That found slips in the first form, all at the byte where the queue is full, under `PARMRK` or with a `VEOL`.
+We also compared 1,320 random terminals with twins that were left alone, through a snapshot, two forks and a park. That found slips in the first form, all at the byte where the queue is full, under `PARMRK` or with a `VEOL`.
 Three of the terminals still differ, in the two last ways that GT-5 has; for two of them that is inferred from their bytes.
 Expected to fail: `test_a_line_that_is_too_long_for_a_canonical_read_is_whole_for_a_raw_one` in [test_terminal_input.py](../sdk/python/tests/bugs/test_terminal_input.py).
 

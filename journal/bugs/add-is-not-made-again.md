@@ -1,6 +1,6 @@
 # An interrupted `ADD` of an archive fails at its second try
 
-**Ids:** WK-7. An independent tester found it.
+**Ids:** WK-7. An independent check found it.
 
 **How it showed.** A host's daemon stood still for 2 s during the step. The build began it once more, and failed with "file already closed". A `COPY` was made again.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** An independent tester ran its test again, which passed, and built with one `ADD` of a gzipped tar and a plain file, which was right. No other fault was tried.
+**Attempts to break it.** An independent check ran its test again, which passed, and built with one `ADD` of a gzipped tar and a plain file, which was right. No other fault was tried.

@@ -22,7 +22,7 @@ Expected to fail, under `make known`: two rows of `test_later_answered_calls_are
 **Cost.** That first call takes 2.5 ms (2,000 such programs took 20 s at a load of 400, and as many `true` 2.3 s), or 40 ms if the host has yet to search the C library, and stops the process's other threads meanwhile. The process has one or two pages of ours and a few changed
 pages of code. A shell makes its call before it has a handler, and so gets none. Each call of a process with no handler costs a reading of its status.
 
-**Attempts to break it.** Nobody else has tried. The author ran 1,800 short programs that made their first call under a 3 kHz timer, while other threads came and went, waited in `epoll_wait` or called `exec`, or
+**Attempts to break it.** No independent check has tried. We ran 1,800 short programs that made their first call under a 3 kHz timer, while other threads came and went, waited in `epoll_wait` or called `exec`, or
 while they were killed, and a `make -j8`. None failed. `strace` and `gdb` still attach, and start programs. Parity's CPython, Commons IO, fastify, pexpect and Tornado passed, left alone.
 
 **Also expected to fail,** under `make known`: `test_answered_calls_of_generated_code_are_not_interrupted` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).

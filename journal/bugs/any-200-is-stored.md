@@ -16,7 +16,7 @@ the end was read back.
 
 **Cost.** One read of the whole object after each write, on buckets whose ETags are not MD5s (SSE-KMS, SSE-C) or are left out. None elsewhere.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 2 s each of 202, 204, 302 and an error under 200, and of a store that kept half, nothing or a byte more. Each
+**Attempts to break it.** An independent review tried 2 s each of 202, 204, 302 and an error under 200, and of a store that kept half, nothing or a byte more. Each
 snapshot forked with the right bytes. One broke: a store that ignores `Content-MD5` and damages the middle of a pack was believed although its `ETag` differed, as
 only the end was read back. Reading all of it came of that, and the variant now passes: `test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged` in
 [test_bad_store.py](../../sdk/python/tests/bugs/test_bad_store.py).

@@ -1,6 +1,6 @@
 # A background job lost time, and nobody was told
 
-**Ids:** KN-2. It is open for a caller that only looks whether a file is there. The review of 20b9ba7 found it, and a reviewer of the first fix its part about reads.
+**Ids:** KN-2. It is open for a caller that only looks whether a file is there. The review of 20b9ba7 found it, and a review of the first fix its part about reads.
 
 **Status.** Fixed: see the last section.
 
@@ -40,10 +40,10 @@ With marks ignored, every case in those tests that must notice failed.
 and any process at all if the daemon stood still until it was fenced. Every fork of a marked snapshot has its first command interrupted, for as long as that snapshot is used. So does every sandbox of an image with running processes, if a fault held one up between the build's last command and its snapshot. Each capture first reads a few files of `/proc` for each thread, and during
 an outage the threads of all sandboxes are looked at. The saved state has two new fields; an older one has no marks.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a shell job under `timeout`, a `select` loop and a busy loop across a fence of 6 s. Each interrupted the next command, also in two forks of a later snapshot, after a pause, and after an upload and a download.
+**Attempts to break it.** An independent review tried a shell job under `timeout`, a `select` loop and a busy loop across a fence of 6 s. Each interrupted the next command, also in two forks of a later snapshot, after a pause, and after an upload and a download.
 A job in `pause()` or `sleep 1000` left no mark, after that fence or after the daemon had stood still for 2.5 s. Reading the result as a file got past it. They also read the two end-to-end tests
 whose last command may now be interrupted, for the one reason that their job was held, and found them as strict.
-Another tester stopped the hosts for 2.5 s under a job, before and after 45df484. The read of its result was interrupted, also in a fork and through E2B; older files, the caller's own and those of an idle sandbox were read. **A result that the job published by a symbolic link, or by renaming its directory, was read with no error,** as the file's own `ctime` is older.
+Another check stopped the hosts for 2.5 s under a job, before and after 45df484. The read of its result was interrupted, also in a fork and through E2B; older files, the caller's own and those of an idle sandbox were read. **A result that the job published by a symbolic link, or by renaming its directory, was read with no error,** as the file's own `ctime` is older.
 
 **Also expected to fail,** under `make known`: the three rows of `test_a_background_jobs_lost_time_is_reported_to_one_who_reads_an_older_file` in [test_faults_that_are_scored.py](../../sdk/python/tests/bugs/test_faults_that_are_scored.py).
 

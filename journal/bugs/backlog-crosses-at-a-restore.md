@@ -1,6 +1,6 @@
 # A full loopback connection's backlog crosses to the receiver at a restore
 
-**Ids:** ST-13. **Found by** a reviewer of the fix of [ST-2](parked-and-never-woken.md).
+**Ids:** ST-13. **Found by** a review of the fix of [ST-2](parked-and-never-woken.md).
 
 **How it showed.** A sender whose peer does not read has 3.8 MB unsent. After a park it has none, so a blocked `send` goes on with no reader, and `TCP_USER_TIMEOUT` never fires. No byte is wrong.
 
@@ -12,4 +12,4 @@
 
 **Cost.** About fifteen more calls in the restore of each connection that has a backlog.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: 12 MiB of backlog with a FIN behind it, and senders blocked in both directions. Both held.
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: 12 MiB of backlog with a FIN behind it, and senders blocked in both directions. Both held.

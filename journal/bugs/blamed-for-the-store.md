@@ -12,4 +12,4 @@
 
 **Cost.** One more read of etcd for each reservation that is refused.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** An independent review read it, and ran nothing against it.

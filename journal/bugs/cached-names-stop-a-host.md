@@ -19,5 +19,5 @@ park or a sandbox, and the kernel frees them only at the hard limit, which the g
 
 **Cost.** On v1 only: a reclaimed group also loses its page cache, which siblings may share and must read again. One more file is read for each sample.
 
-**Attempts to break it.** A reviewer who did not write the fix tried three sandboxes on a 1 GiB host with 120,000 directories each, with 150,000 links each and then parked, and
+**Attempts to break it.** An independent review tried three sandboxes on a 1 GiB host with 120,000 directories each, with 150,000 links each and then parked, and
 with endless lookups of missing names. The host answered at once afterwards, and took a new sandbox.

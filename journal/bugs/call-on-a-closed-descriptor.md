@@ -2,7 +2,7 @@
 
 **Status.** XC-3 is fixed, and its tests pass ([unread-input.md](../unread-input.md)). The rest has no cure: [a-stop-ends-a-call.md](../a-stop-ends-a-call.md). What follows is the record up to then.
 
-**Ids.** UC-3, XC-3. It is fixed for regular files of the disk, unless the call was on a socket with a timeout, and open for the rest. **Found by** an independent tester.
+**Ids.** UC-3, XC-3. It is fixed for regular files of the disk, unless the call was on a socket with a timeout, and open for the rest. **Found by** an independent check.
 
 **How it showed.** A thread waited in `read`, `write` or `accept`, and another closed that descriptor, as many test fixtures do to stop a server. Left alone, the thread sleeps on. After a snapshot, a fork or an offload
 it read a data file's bytes, wrote into a result, or answered a new server's clients.
@@ -23,7 +23,7 @@ For the same reason a blocked read gives `EAGAIN` if `O_NONBLOCK` was set since,
 
 **Also expected to fail,** under `make known`: `test_a_thread_that_waits_on_a_closed_pipe_gets_its_bytes` in [test_small_differences.py](../../sdk/python/tests/bugs/test_small_differences.py).
 
-**Attempts to break it.** An independent tester closed a pipe, a socket, an eventfd and a terminal under a waiting thread. Each gave `EBADF` after a snapshot or a fork, and threads that read and wrote files got no error through 72 snapshots, pauses and offloads.
+**Attempts to break it.** An independent check closed a pipe, a socket, an eventfd and a terminal under a waiting thread. Each gave `EBADF` after a snapshot or a fork, and threads that read and wrote files got no error through 72 snapshots, pauses and offloads.
 **A call on a socket with a timeout still moves to the file (XC-3),** and overwrote it, as before the fix: it ends in `EINTR` and not in `ERESTARTSYS`.
 That is open. The same check for `EINTR` has not been tried, as it would fail a good read if one of a file can end so too. Both rows of `test_a_call_on_a_closed_socket_with_a_timeout_leaves_the_next_file_alone` in
 [test_small_differences.py](../../sdk/python/tests/bugs/test_small_differences.py) are expected to fail, under `make known`.

@@ -29,12 +29,12 @@ A thread that job control has stopped in the vDSO is stepped out of it, and so r
 An unread reply to a ping gets a new timestamp, in the original too. Older kernels leave an interrupted `recvmmsg` as the socket's error, so that is taken;
 a real error is lost if it ends a blocking call in the very moment of the stop.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held.
-An independent tester tried the first form of the timeout for receiving through snapshots, forks, parks and a pause. Its expiry, six threads in `accept`, `shutdown`, a signal,
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: nine replies to pings, in both families and on `eth0`, which held.
+An independent check tried the first form of the timeout for receiving through snapshots, forks, parks and a pause. Its expiry, six threads in `accept`, `shutdown`, a signal,
 and descriptors in a message held. Three things broke that were right before (BP-1): a thread that was cancelled in our `ppoll` skipped its C++
 destructors, so its mutex stayed locked; if another thread closed the socket, the call got `EBADF`, or read the file that had taken the number; and a stop and
 continue no longer gave `EINTR`. The first two need a second thread, so such processes are left alone again. The third remains for a lone thread, whose call just goes on. Sixteen stopped jobs that spin on the clock, with threads, blocked `SIGTRAP` and pending signals, held. The three calls that
 finish in the stub were only read.
-Another tester reran BP-1's script after that, which passes. A lone thread's wait held through a snapshot, a fork, and a park and a pause, ended by data, a signal, `shutdown` at either end, or its timeout.
+Another check reran BP-1's script after that, which passes. A lone thread's wait held through a snapshot, a fork, and a park and a pause, ended by data, a signal, `shutdown` at either end, or its timeout.
 
 **Also expected to fail,** under `make known`: `test_a_stop_and_a_continue_still_end_a_receive_with_a_timeout` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).

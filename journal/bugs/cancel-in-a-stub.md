@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix paused musl programs, static and dynamic, with 16 blocked threads. Each then cancelled those and 8,000 more at random moments, in `read`, `sleep`, `close` and loops of `stat`. None was lost.
+**Attempts to break it.** An independent review paused musl programs, static and dynamic, with 16 blocked threads. Each then cancelled those and 8,000 more at random moments, in `read`, `sleep`, `close` and loops of `stat`. None was lost.

@@ -21,7 +21,7 @@ fail, in [test_kernel_state.py](../../sdk/python/tests/bugs/test_kernel_state.py
 **Cost.** Such a program's file gets a new `ctime` at a restore. A capture lists the attributes of written files and their directories.
 `File` has a new field; older saves read as before.
 
-**Attempts to break it.** A reviewer who did not write the fix tried mode 000 with another owner, a deleted program, a memfd with mode 600,
+**Attempts to break it.** An independent review tried mode 000 with another owner, a deleted program, a memfd with mode 600,
 only `g+x`, and the running Python. All were restored. The changed `ctime` showed, and stays.
 
 **Its ending: incurable.** The kernel makes a file a process's program only while it has an execute bit, lending one changes the `ctime`, and no call sets that. The test keeps its mark.

@@ -15,7 +15,7 @@ In that run the thread was in the seek that waits for a fill. Fills of that test
 
 **Cost.** Programs stand still for nearly all of the fill, where they ran again after 10 s. During an outage of the store, a capture that meets a fill fails later: the fill itself waits 30 s. As before, a fill that a stop has met is made again afterwards.
 
-**Attempts to break it.** An independent tester took snapshots during fills of 24 to 30 s, paused across an outage of the store, and stopped the host. All bytes were right.
+**Attempts to break it.** An independent check took snapshots during fills of 24 to 30 s, paused across an outage of the store, and stopped the host. All bytes were right.
 But at first any fill excused any thread, so a sandbox could keep a capture, or the count of its memory, going for ever (GB-1). The present form is theirs, and `TestSandbox/FillsExcuseNoOtherThread` failed without it.
 Another reran GB-1's case, which passes, and found what is left. Neither loses anything, and neither is worse than before the fix.
 

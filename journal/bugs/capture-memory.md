@@ -24,4 +24,4 @@ On a host of 2 GiB, 16 forks that had changed every page of a directory of 150,0
 **Cost.** Saves of very large changes to directories take turns, and the one that has the turn keeps it while it waits for the store, so a slow upload holds the others up. A change to every page of an inherited directory counts as if its files were new, so on a host of 2 GiB
 about a million such entries are `Uncapturable`. The format is unchanged.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 60,000 long links and 20,000 large attributes on a host of 2 GiB. That was `Uncapturable` by name, with the daemon at 339 MiB, and a quarter of it was saved.
+**Attempts to break it.** An independent review tried 60,000 long links and 20,000 large attributes on a host of 2 GiB. That was `Uncapturable` by name, with the daemon at 339 MiB, and a quarter of it was saved.

@@ -18,5 +18,5 @@ next try would save it without that process.
 **Cost.** The kernel copies each page twice, and scattered pages take a call for each run. A restore writes the cgroup's limit twice more. Not timed.
 A sandbox that was near its limit when it was stopped keeps as much headroom as it grew by meanwhile, and 1 MiB that does not add up.
 
-**Attempts to break it.** A reviewer who did not write the fix pointed out that our own pages could tip a full sandbox over, which the guard then made a loss. The headroom came of that.
+**Attempts to break it.** An independent review pointed out that our own pages could tip a full sandbox over, which the guard then made a loss. The headroom came of that.
 Another tried 11 kinds of pool under a limit of 256 MiB, through snapshots, forks, pauses, parks and offloads. No capture killed a worker.

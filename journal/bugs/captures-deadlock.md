@@ -12,4 +12,4 @@
 
 **Cost.** Captures together may hold 320 MiB of the daemon's memory, up from 256.
 
-**Attempts to break it.** A reviewer who did not write the fix paused six offloaded sandboxes and snapshotted six more at once, each with a new child and grandchild. That took 4 s.
+**Attempts to break it.** An independent review paused six offloaded sandboxes and snapshotted six more at once, each with a new child and grandchild. That took 4 s.

@@ -23,5 +23,5 @@ Expected to fail, under `make known`: [held_fork_test.go](../../internal/sandbox
 
 **Cost.** A request or two for each unmap or discard, and for each recent discard at a fork. A fork copies 256 bytes for each 2 MiB that its parent has touched. Slots on disk are freed a second later. Not timed.
 
-**Attempts to break it.** A reviewer who did not write the fix freed or replaced memory in 12 ways just before forks, across offloads and moves, and raced about 15,000 forks with discards of touched and untouched pages and with unmaps. All held.
+**Attempts to break it.** An independent review freed or replaced memory in 12 ways just before forks, across offloads and moves, and raced about 15,000 forks with discards of touched and untouched pages and with unmaps. All held.
 Our own test lost one child in 12 runs on a very busy machine. A request that a fork had cut short left no note of the pages that it had installed; with that mended, 48 runs lost none.

@@ -13,4 +13,4 @@
 
 **Cost.** A second transaction for a fork whose time to live is under ten minutes. If its gateway and its caller both die, its children last ten minutes. Records have `starting`.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 40 children with 3 s to live. All were gone 4.2 s after the answer.
+**Attempts to break it.** An independent review tried 40 children with 3 s to live. All were gone 4.2 s after the answer.

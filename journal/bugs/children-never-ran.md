@@ -14,5 +14,5 @@ A host that dies after it has granted the room can still lose the children, as i
 
 **Cost.** A field in `ReserveRequest`.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a fork of four at once after each of three crashes of one real host in a row. It held: every child ran a
+**Attempts to break it.** An independent review tried a fork of four at once after each of three crashes of one real host in a row. It held: every child ran a
 command.

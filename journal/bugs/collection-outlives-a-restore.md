@@ -1,6 +1,6 @@
 # A collection goes on deleting after etcd is restored
 
-**Ids:** GO-2, GJ-1. An independent tester found it.
+**Ids:** GO-2, GJ-1. An independent check found it.
 
 **How it showed.** 500 snapshots were deleted, and the janitor began to collect them from a store that deleted eight packs a second. etcd was then restored from a backup that had them, under running roles.
 `status` said that nothing is collected. From 10 to 30 s after that, over 120 more packs of the restored snapshots were deleted.
@@ -15,5 +15,5 @@ That breaks P38.
 
 **Cost.** A long sweep lists the marks every 2 s. An outage of etcd ends it, and `forkyard gc` is then `Unavailable`.
 
-**Attempts to break it.** An independent tester had the store answer 503 during the restore. 33 deletions were tried again afterwards, and succeeded (GJ-1). The second part of the fix is theirs, and ended that, as another has confirmed.
+**Attempts to break it.** An independent check had the store answer 503 during the restore. 33 deletions were tried again afterwards, and succeeded (GJ-1). The second part of the fix is theirs, and ended that, as another has confirmed.
 A request that the store has already taken cannot be called back, nor can one of a janitor that stands still through the whole restore. So it is still safest to stop the janitors first.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed: a key has at least 32 characters of hex or base64. A gateway whose file has a shorter one does not start. What follows is how it stood before.
 
-**Ids:** TO-13. An independent tester found it. It is open for a note of one word.
+**Ids:** TO-13. An independent check found it. It is open for a note of one word.
 
 **How it showed.** A key whose line was commented out still worked, and so did `#`.
 
@@ -14,6 +14,6 @@
 
 **Cost.** A gateway whose file has such a line does not start.
 
-**Attempts to break it.** An independent tester reran the first script, whose file is now refused. Blank lines and carriage returns were read rightly, and a key behind `//` no longer worked. **A note of one word with no `#`, such as `revoked:`, was still a key.** Nothing tells it from one.
+**Attempts to break it.** An independent check reran the first script, whose file is now refused. Blank lines and carriage returns were read rightly, and a key behind `//` no longer worked. **A note of one word with no `#`, such as `revoked:`, was still a key.** Nothing tells it from one.
 
 **Still open.** That note. `TestANoteOfOneWordIsNoAPIKey` in [api_keys_test.go](../../internal/wire/api_keys_test.go) is expected to fail. A least length for keys would catch most, and has not been tried: it would refuse short keys that work now.

@@ -1,6 +1,6 @@
 # A compaction passes the capacity, and fills the store
 
-**Ids:** WO-5. An independent tester found it. It is fixed.
+**Ids:** WO-5. An independent check found it. It is fixed.
 
 **How it showed.** The store's disk had 1,358 MiB, `--capacity` was 1,330, and 1,064 were stored. Two in five of a paused sandbox's files had been removed. `forkyard gc` filled the disk and failed, at every try, so 330 MiB of waste stayed.
 The room that was reserved for pauses was gone until the next collection. With a third of the data, `gc` succeeded. That breaks P45. Nothing was lost.

@@ -1,6 +1,6 @@
 # A compose file was not read as Compose reads it
 
-**Ids:** TK-10. An independent tester found it.
+**Ids:** TK-10. An independent check found it.
 
 **How it showed.** `no` became `false` and `12:30` became 750, the task's `.env` was ignored, and an `ENTRYPOINT` was killed once it had logged 256 MiB. Each gave a valid reward of 0.
 
@@ -12,5 +12,5 @@
 
 **Cost.** A value in `.env` with escapes, variables or several lines is refused by name, if the service uses it.
 
-**Bugs of the fix.** An independent tester found that `disable: no` then counted as true, and that an unused line of `.env` refused a task (BK-8). Both are fixed, with tests that failed before.
-**Attempts to break it.** An independent tester reran the first script, which passes, and gave 17 small files to the reader alone. **Three things broke that had worked** (BK-8): a health check's `disable: no` disabled it, and `privileged: no` and `read_only: off` were refused. A `.env` with a `$`, a lone name or a byte order mark also refuses a task that has an `environment` and uses none of that file.
+**Bugs of the fix.** An independent check found that `disable: no` then counted as true, and that an unused line of `.env` refused a task (BK-8). Both are fixed, with tests that failed before.
+**Attempts to break it.** An independent check reran the first script, which passes, and gave 17 small files to the reader alone. **Three things broke that had worked** (BK-8): a health check's `disable: no` disabled it, and `privileged: no` and `read_only: off` were refused. A `.env` with a `$`, a lone name or a byte order mark also refuses a task that has an `environment` and uses none of that file.

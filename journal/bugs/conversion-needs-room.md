@@ -1,6 +1,6 @@
 # Making paged memory plain needs the area twice
 
-**Ids.** UC-5. It is fixed. **Found by** an independent tester.
+**Ids.** UC-5. It is fixed. **Found by** an independent check.
 
 **How it showed.** After a fork, a park or an offload, `MADV_WIPEONFORK` on 190 MiB had its program killed as `OutOfMemory`, under a limit of 256. By reading, an `mremap` that needs such a conversion does the same.
 

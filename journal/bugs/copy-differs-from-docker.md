@@ -3,7 +3,7 @@
 **Status.** UK-8 has since been fixed: `ADD` keeps attributes ([copies.md](../copies.md)), and a start from any image makes its working directory.
 UK-4 is fixed. An image keeps its start command as its `CMD`. With `**` the pattern's directory is copied, as E2B's `copy.go` does, but in Harbor's and Inspect's templates. What follows is how it stood before.
 
-**Ids:** UK-4, UK-8, UK-13. An independent tester found them, from BuildKit's and E2B's source; neither was run. UK-4 and UK-8 are **partly fixed.**
+**Ids:** UK-4, UK-8, UK-13. An independent check found them, from BuildKit's and E2B's source; neither was run. UK-4 and UK-8 are **partly fixed.**
 
 **How it showed.** A file that was edited while its `COPY` waited was cached under its old digest, for everybody (UK-13). A wildcard beneath a link matched nothing, `--chmod` missed a directory that `COPY` made, and it changed what `ADD`
 unpacked (UK-8). Through E2B, `*` left out hidden files (UK-4), and `files.list` gave another directory behind two links (UK-8).
@@ -25,4 +25,4 @@ E2B's `COPY` also matches hidden names in the last part of a pattern that begins
 
 **Also expected to fail,** under `make known`: `test_two_stars_copy_from_any_depth_through_e2b` in [test_small_differences.py](../../sdk/python/tests/bugs/test_small_differences.py).
 
-**Attempts to break it.** An independent tester compared 27 forms of `COPY` and `ADD`, 14 patterns of E2B's `copy` and 11 listings behind links with 4cffd5c, and found no build that had become wrong; BuildKit was not run. A file that was edited during its `COPY` failed the build, and the next build had the right bytes, where 4cffd5c had the wrong ones. As before, `symlink_target` can name the wrong path where `..` follows a link.
+**Attempts to break it.** An independent check compared 27 forms of `COPY` and `ADD`, 14 patterns of E2B's `copy` and 11 listings behind links with 4cffd5c, and found no build that had become wrong; BuildKit was not run. A file that was edited during its `COPY` failed the build, and the next build had the right bytes, where 4cffd5c had the wrong ones. As before, `symlink_target` can name the wrong path where `..` follows a link.

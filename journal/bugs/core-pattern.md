@@ -18,4 +18,4 @@ Expected to fail, under `make known`: two tests in [test_machine_settings.py](..
 
 **Cost.** On such a host a program reads 1 after it has set 0. The pattern is read when the host starts. One that names a socket (Linux 6.16) obeys no limit, so this does not help there.
 
-**Attempts to break it.** A reviewer who did not write the fix tried `setrlimit` and `prlimit` with high bits set in the resource and the pid, and with the caller's own pid. All held.
+**Attempts to break it.** An independent review tried `setrlimit` and `prlimit` with high bits set in the resource and the pid, and with the caller's own pid. All held.

@@ -13,5 +13,5 @@ the likely cause of that run. Given time to count after the offload, the limiter
 
 **Cost.** A sandbox with absent memory may pass its limit by that much.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and found that zombies earned the allowance too. That is mended: `TestZombiesEarnNoMemory` fails without.
+**Attempts to break it.** An independent review read it, and found that zombies earned the allowance too. That is mended: `TestZombiesEarnNoMemory` fails without.
 A living process that was never captured still earns it.

@@ -24,9 +24,9 @@ Expected to fail, under `make known`: `RUSAGE_THREAD`, a hundred threads (of whi
 The state has one more field for each thread. `RUSAGE_CHILDREN` takes up to 16 more calls, and also counts a grandchild that its parent never waited for, once both are gone.
 Each page of stubs has 328 more bytes of header, which is part of version 5 of the process state.
 
-**Attempts to break it.** A reviewer who did not write the fix checked threads' clocks, a new thread's and a child's, and a child's limit, over one and two moves. They held. But an absolute timer on a thread's clock
+**Attempts to break it.** An independent review checked threads' clocks, a new thread's and a child's, and a child's limit, over one and two moves. They held. But an absolute timer on a thread's clock
 is now late by what the thread had used, as one on the process's was already. That is the lesser harm, and is open.
-Another tester ran a shell's `time` across a pause, for a child, a pipeline, a job and an orphan, and for a child across a fork and across both. Each agreed with a run that was left alone.
+Another check ran a shell's `time` across a pause, for a child, a pipeline, a job and an orphan, and for a child across a fork and across both. Each agreed with a run that was left alone.
 
 **Also expected to fail,** under `make known`: `test_times_counts_what_a_child_has_used` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).
 

@@ -13,13 +13,13 @@ compared with their digests too. A registry's blobs were already checked as they
 
 **Cost.** A local image whose configuration has wrong `diff_ids`, which Docker refuses too, is refused.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 6,446 flipped or cut blobs, and cut archives. OCI layouts held, and empty, repeated, padded, linked, gzip and zstd layers import.
+**Attempts to break it.** An independent review tried 6,446 flipped or cut blobs, and cut archives. OCI layouts held, and empty, repeated, padded, linked, gzip and zstd layers import.
 The fix had refused sound layers with sha512 digests; that is mended (`TestALayerIsCheckedWithItsOwnAlgorithm`, which failed before).
 
-That reviewer also found that a docker archive's configuration was not compared with the digest in its file's name, and that most damage read as `Unavailable`. Both are mended.
+That review also found that a docker archive's configuration was not compared with the digest in its file's name, and that most damage read as `Unavailable`. Both are mended.
 The test for them, `TestADamagedArchiveIsInvalid`, found one more: a host stored a compressed root file system as soon as its tar ended, before the sender had come to gzip's checksum.
 It now reads to the end of the stream. Four of that test's five cases failed before.
 
-A second reviewer tried cut and flipped archives, which held, and found two more. A tar with a zeroed header lost its later files with no error, and reading to the end had made a gzip file that is padded with zeros fail.
+A second review tried cut and flipped archives, which held, and found two more. A tar with a zeroed header lost its later files with no error, and reading to the end had made a gzip file that is padded with zeros fail.
 `TestOnlyZerosMayFollowAnArchive` failed for both, and both are mended.
 A third flipped or cut a docker archive, an OCI archive and a gzip and a zstd root 400 times each. All 1,600 were `Invalid` or gave the same image.

@@ -16,7 +16,7 @@ ends the incarnation, and its sandboxes are lost explicitly. The next daemon doe
 
 **Cost.** 4 KiB written and read four times a second. `Load` has `disk_fails`. Sandboxes on a dead disk are lost after a minute, not 20 s, so that a fault which passes loses nothing.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a fork of four, and a resume that prefers the host, at once after its file system was shut down. The children
+**Attempts to break it.** An independent review tried a fork of four, and a resume that prefers the host, at once after its file system was shut down. The children
 all started on the sound host. The resume came before the next probe, so the sandbox started on the dead disk, where it read its file correctly. What became of it later was not
 followed.
 Another shut a host's file system down during `make promises` (seed 23716), and `status` named the host.

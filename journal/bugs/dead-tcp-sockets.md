@@ -18,8 +18,8 @@ without the fix. So did `keeps_the_end_behind_the_data_of_a_closed_peer` in `fds
 
 **Cost.** `TCPSocket` has a new field.
 
-**Attempts to break it.** A reviewer who did not write the fix tried refused connects in both families, with their errors read and unread
+**Attempts to break it.** An independent review tried refused connects in both families, with their errors read and unread
 and a server on the port before and after, and 12 kinds of reset connection, through forks and parks. All held. Another tried 70 kB unread behind a reset, which held too.
 
-The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. Three `socket-tcp*-closed`
+We ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. Three `socket-tcp*-closed`
 failed, and pass with the present fix, as do the other 33 of TCP.

@@ -1,6 +1,6 @@
 # A sandbox can earn an excuse by delaying the start of its own command
 
-**Ids:** UK-10, ZK-3. An independent tester found it. It is open.
+**Ids:** UK-10, ZK-3. An independent check found it. It is open.
 
 **Status.** Both are fixed: see the last section.
 

@@ -1,6 +1,6 @@
 # Directories' link counts, times and places change after a fork
 
-**Ids:** TC-4. It is open. An independent tester found it.
+**Ids:** TC-4. It is open. An independent check found it.
 
 **How it shows.** After a fork or a resume, a first write to an inherited file changes the link count of every directory above it to 1, and gives each a new `ctime`.
 `seekdir` to a place that `telldir` gave before the fork reads other entries. Neither happens after a snapshot or a park.

@@ -1,6 +1,6 @@
 # The disk's limit depends on history
 
-**Ids:** KN-35. It is open, but for `O_DIRECT`. **Found by** the authors; the review of 20b9ba7 listed it.
+**Ids:** KN-35. It is open, but for `O_DIRECT`. **Found by** our own tests; the review of 20b9ba7 listed it.
 
 **How it shows.** `ENOSPC` depends on history: a fork or a resume can get up to three times the limit. `O_DIRECT` shows a program the host's full disk.
 

@@ -13,4 +13,4 @@ resume in smaller groups. The chunk cache gives way to such a resume, and nobody
 
 **Cost.** Records and `HostBatch` have `open_file_bytes`. A fork does not know the size, so a child can still be moved once.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** No independent check has tried yet.

@@ -1,6 +1,6 @@
 # A job stood still after its host had stopped, and that was scored
 
-**Ids:** TC-9. An independent tester found it.
+**Ids:** TC-9. An independent check found it.
 
 **Status.** Fixed: see the last section, which replaces the marks below.
 
@@ -14,13 +14,13 @@
 
 **Cost.** A drain or a restart of a host interrupts the next command of each sandbox that had a job at work, as does starting `forkyard up` again. The saved state has a new field.
 
-**Still open.** A job that was asleep at that instant is not marked, and the tester's own, a loop of `sleep`, mostly is. Marking every job with a timer was built and passed the tests. It was not kept, as each rolling
+**Still open.** A job that was asleep at that instant is not marked, and the check's own, a loop of `sleep`, mostly is. Marking every job with a timer was built and passed the tests. It was not kept, as each rolling
 upgrade would then spoil every rollout with a server that ticks, such as Redis. The whole cure is to resume such sandboxes elsewhere at once.
 `test_a_job_that_sleeps_while_its_host_is_shut_down_is_not_scored` in [test_operations.py](../../sdk/python/tests/bugs/test_operations.py) is expected to fail, under `make known`.
 So are two rows of `test_a_job_that_is_busy_while_its_host_is_shut_down_is_not_scored` (BK-9): the session of a running command is never marked, and a client's pause clears `Displaced`.
 Both were left so on purpose: marking the first would interrupt a plain `start`, drain and `wait`, which now goes through, and the second every busy job of a preemption in which hosts stop before the trainer pauses.
 
-**Attempts to break it.** An independent tester shut the hosts down under five jobs. A busy job under `&` was reported, and an idle server was not. **Three were still scored** (BK-9): the first script's loop of `sleep`, a busy job begun with `start` whose result the next command read, and a busy job whose sandbox the trainer then paused and resumed.
+**Attempts to break it.** An independent check shut the hosts down under five jobs. A busy job under `&` was reported, and an idle server was not. **Three were still scored** (BK-9): the first script's loop of `sleep`, a busy job begun with `start` whose result the next command read, and a busy job whose sandbox the trainer then paused and resumed.
 
 ## The time is owed
 Marks could not tell a job that sleeps from a server that ticks. But neither is harmed by standing still: its clocks stood still too. Only the caller is misled, and that can be put right by waiting.

@@ -14,4 +14,4 @@ There was no Docker to compare with: the rules are from the source of BuildKit.
 
 **Cost.** `Startup` has two new fields, which an image that was imported earlier lacks. Through E2B, a `${` that is never closed now fails the build.
 
-**Attempts to break it.** A reviewer who did not write the fix built six Dockerfiles with `ARG`, `ENV` and `SHELL` in either order and across stages. All were as expected of BuildKit.
+**Attempts to break it.** An independent review built six Dockerfiles with `ARG`, `ENV` and `SHELL` in either order and across stages. All were as expected of BuildKit.

@@ -20,5 +20,5 @@ No test uses a file system that ignores case.
 
 **Cost.** Downloading a directory needs `dir_fd`, which Python lacks on Windows. A file that exists is replaced by a new inode.
 
-**Attempts to break it.** A reviewer who did not write the fix tried links through links, names that differ only in a byte that is not UTF-8, a second download that turns the first's links
+**Attempts to break it.** An independent review tried links through links, names that differ only in a byte that is not UTF-8, a second download that turns the first's links
 into directories, a setuid file, and 1,500 levels. Nothing outside was touched, and no link led out.

@@ -14,5 +14,5 @@ failed without the fix, and `TestDrainOfARestartedHost` in `make known`.
 
 **Cost.** A field in the answer to `Drain`.
 
-**Attempts to break it.** A reviewer who did not write the fix tried three crashes of one real host in a row, with a drain about 2, 3 and 7 s after each. It held: every drain
+**Attempts to break it.** An independent review tried three crashes of one real host in a row, with a drain about 2, 3 and 7 s after each. It held: every drain
 paused all four sandboxes.

@@ -2,7 +2,7 @@
 
 **Status.** Some forms are fixed or refused by name ([unread-input.md](../unread-input.md)), and the rest have no cure ([state-the-kernel-hides.md](../state-the-kernel-hides.md)). What follows is the record up to then.
 
-**Ids.** UC-6, XC-2. The first three are fixed, and the rest is open. **Found by** an independent tester.
+**Ids.** UC-6, XC-2. The first three are fixed, and the rest is open. **Found by** an independent check.
 
 **How it showed.**
 - Under captures, `tcdrain` gave `EINTR` in a program with no handler, and `pread` of `/dev/zero` or `/dev/urandom` returned short.
@@ -22,11 +22,11 @@ Nothing has been tried for the rest.
 
 **Also expected to fail,** under `make known`: the five rows of `test_a_small_thing_is_as_in_the_parent` in [test_small_differences.py](../../sdk/python/tests/bugs/test_small_differences.py).
 
-**Attempts to break it.** An independent tester forked and parked 23 kinds of removed tree, among them inherited, deep, on a full disk and with sockets. All were restored, and `tcdrain` and `pread` held through 72 snapshots, pauses and offloads.
+**Attempts to break it.** An independent check forked and parked 23 kinds of removed tree, among them inherited, deep, on a full disk and with sockets. All were restored, and `tcdrain` and `pread` held through 72 snapshots, pauses and offloads.
 But if a removed parent had been made again, `..` led to the new one, and to the root if a file or a link had its name or the tree was in `/dev` (XC-2). And `tcsendbreak` with a duration still got `EINTR` (XC-5).
 
 **XC-2 is fixed** [with WC-4](removed-names-lead-elsewhere.md). All rows of `test_a_removed_directorys_parent_stays_empty` in [test_small_differences.py](../../sdk/python/tests/bugs/test_small_differences.py) now pass.
 
-**XC-5 is fixed.** An independent tester found that `tcsendbreak` with a duration got `EINTR` as `tcdrain` had. It now restarts too, at no cost. `TestBusyProgramsDoNotNotice/devices` failed before.
+**XC-5 is fixed.** An independent check found that `tcsendbreak` with a duration got `EINTR` as `tcdrain` had. It now restarts too, at no cost. `TestBusyProgramsDoNotNotice/devices` failed before.
 
-**Attempts to break it (XC-5).** An independent tester ran XC-5's case again: 5.6 million breaks with a duration got no `EINTR` through 58 snapshots, pauses and offloads. Nor did 1.2 million `TIOCSBRK` through 19.
+**Attempts to break it (XC-5).** An independent check ran XC-5's case again: 5.6 million breaks with a duration got no `EINTR` through 58 snapshots, pauses and offloads. Nor did 1.2 million `TIOCSBRK` through 19.

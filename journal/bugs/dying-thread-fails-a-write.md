@@ -13,4 +13,4 @@ before our 200th look at it, the write failed.
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** No independent check has tried.

@@ -1,6 +1,6 @@
 # E2B's `connect` after a preemption cuts a sandbox's life short
 
-**Ids:** WK-1. An independent tester found it.
+**Ids:** WK-1. An independent check found it.
 
 **How it showed.** A sandbox with a timeout of an hour was paused by `forkyard pause --label`, with no hold. After `Sandbox.connect(id)` it had five minutes, and was then destroyed. So it is with one that has no time to live.
 After `forkyard resume` or a command, the hour stays.
@@ -13,4 +13,4 @@ After `forkyard resume` or a command, the hour stays.
 
 **Cost.** The record does not say who paused it. So after E2B's own `pause`, too, `connect` with a shorter timeout leaves the longer one, where E2B would shorten it. `set_timeout` still does.
 
-**Attempts to break it.** An independent tester connected with a shorter, a longer and the default timeout, after E2B's pause, ours, a hold and none. So too after `set_timeout`, and after a pause at the timeout. Each sandbox got the longer of the two lives.
+**Attempts to break it.** An independent check connected with a shorter, a longer and the default timeout, after E2B's pause, ours, a hold and none. So too after `set_timeout`, and after a pause at the timeout. Each sandbox got the longer of the two lives.

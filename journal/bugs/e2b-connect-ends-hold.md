@@ -14,7 +14,7 @@
 
 **Cost.** None. A hold that begins between its look and its resume is still ended.
 
-**Attempts to break it.** A reviewer who did not write the fix tried `connect` with a timeout, E2B's own pause and then `connect`, commands, a terminal and a read. The sandbox
+**Attempts to break it.** An independent review tried `connect` with a timeout, E2B's own pause and then `connect`, commands, a terminal and a read. The sandbox
 stayed paused.
 
 **Expected to fail,** under `make known`: `test_e2b_connect_leaves_a_hold_that_begins_meanwhile` in [test_clients.py](../../sdk/python/tests/bugs/test_clients.py).

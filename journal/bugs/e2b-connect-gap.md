@@ -12,4 +12,4 @@
 
 **Cost.** Two fields in `Started`.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 400 lines on each of stdout and stderr across two pauses, a park and a snapshot. None was missing or repeated.
+**Attempts to break it.** An independent review tried 400 lines on each of stdout and stderr across two pauses, a park and a snapshot. None was missing or repeated.

@@ -12,7 +12,7 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a background command, another user and a terminal under a hold. Each was reported as interrupted. A command
+**Attempts to break it.** An independent review tried a background command, another user and a terminal under a hold. Each was reported as interrupted. A command
 with a timeout of 2 s still raised `TimeoutException`, which is [CL-13](harbor-through-e2b.md). So did `commands.list` at its `request_timeout`.
 
 **Again, at a load of 300.** The test failed once, and left no traceback. The SDK's clock begins before the gateway's, and we ended the call only 250 ms ahead.

@@ -1,6 +1,6 @@
 # Through E2B, a fork of a paused sandbox had it destroyed later
 
-**Ids:** UK-9. An independent tester found it.
+**Ids:** UK-9. An independent check found it.
 
 **How it showed.** A parent was paused to keep it, and forked at each step. Five minutes after the first fork it was gone.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** An independent tester forked and snapshotted sandboxes that were paused at once, after work, after a snapshot, by their timeout, and before a change of their network. Each parent stayed paused, and the copies had the same files, processes, variables, metadata and network as at 4cffd5c. Holds and faults during the copy were not tried.
+**Attempts to break it.** An independent check forked and snapshotted sandboxes that were paused at once, after work, after a snapshot, by their timeout, and before a change of their network. Each parent stayed paused, and the copies had the same files, processes, variables, metadata and network as at 4cffd5c. Holds and faults during the copy were not tried.

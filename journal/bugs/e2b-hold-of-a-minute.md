@@ -2,7 +2,7 @@
 
 **Status.** Harbor and Inspect are [refused by default](../e2b-refusals.md). What follows is how it stood before.
 
-**Ids:** GK-1. An independent tester found it. It is **open.**
+**Ids:** GK-1. An independent check found it. It is **open.**
 
 **How it shows.** A Harbor trial had 900 s and `strict.yaml`. It was held for 70 s between two commands, and was scored a valid 0. Under Inspect a scorer's command with `timeout=600` and `timeout_retry=False` raised `TimeoutError`, and the score was I. No timeout of either framework had passed.
 With E2B's asynchronous SDK alone, `commands.run(timeout=600)` raises `TimeoutException` after 60 s of a hold. With the other SDK that command waits, but `files.exists` raises the same, and `files.read` raises `httpx.ReadTimeout`.
@@ -12,7 +12,7 @@ With E2B's asynchronous SDK alone, `commands.run(timeout=600)` raises `TimeoutEx
 **Cause.** The SDK gives a call 60 s to be answered, or a command 60 s to start: its `request_timeout`. The gateway guards only the command's `timeout`, and ends no trial whose caller has left. `strict.yaml` does not name `TimeoutException`.
 By reading, Inspect's default retries are no cure: they cut the command's limit to 60 s and then to 30 s.
 
-**Fix.** None has been tried. This is what the tester proposes. End a framework's trial when its caller leaves a call that has waited for a hold for over 50 s and has not started. Those trials would be lost, and not scored.
+**Fix.** None has been tried. This is what the check proposes. End a framework's trial when its caller leaves a call that has waited for a hold for over 50 s and has not started. Those trials would be lost, and not scored.
 It was found too late for that to be safe. The gateway would destroy a held sandbox on a guess at why its caller left, and a caller can set another `request_timeout`. Naming `TimeoutException` in `strict.yaml` would excuse a command's true timeout too.
 Our own providers do not use E2B's SDK.
 

@@ -1,6 +1,6 @@
 # A long list through E2B leaves out sandboxes
 
-**Ids:** GK-7. An independent tester found it. It is fixed.
+**Ids:** GK-7. An independent check found it. It is fixed.
 
 **How it showed.** 1,300 sandboxes were listed with `Sandbox.list`, and each page was destroyed before the next was read. 55 were in no page, with no error, and so were left behind. By reading, any removal between two pages can do so, and lists of snapshots are the same.
 
@@ -15,4 +15,4 @@ By reading, a new sandbox pushes one out, which can then be listed twice.
 
 **Cost.** A run that has grown past 1,000 records takes more than one read for each page. The token has a third field, which an older gateway does not understand: a list that is under way during an upgrade can still miss a record.
 
-**Attempts to break it.** Another independent tester tried 14 odd tokens and small pages, and found nothing. They only read the case of over 1,000 records.
+**Attempts to break it.** Another independent check tried 14 odd tokens and small pages, and found nothing. They only read the case of over 1,000 records.

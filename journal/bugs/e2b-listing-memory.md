@@ -13,4 +13,4 @@ gets, and the text of its answer as JSON will write it. That covers links, metad
 
 **Cost.** A listing whose answer would take over 192 MiB is refused by name. Large listings may wait for each other.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 12 listings at once of 1,500 links of 4,000 `<`, with long owners: the gateway's peak was 540 MiB, and one that waited met the SDK's own timeout. One of 9,000 was refused by name.
+**Attempts to break it.** An independent review tried 12 listings at once of 1,500 links of 4,000 `<`, with long owners: the gateway's peak was 540 MiB, and one that waited met the SDK's own timeout. One of 9,000 was refused by name.

@@ -12,5 +12,5 @@
 
 **Cost.** None. A command that cannot start for a limit still raises `SandboxException`.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a background command and one reached by `commands.connect`, which both ended as failed commands, and a pipeline
+**Attempts to break it.** An independent review tried a background command and one reached by `commands.connect`, which both ended as failed commands, and a pipeline
 that survives the kill, which gave its own exit code.

@@ -1,6 +1,6 @@
 # Through E2B, our faults still came as timeouts
 
-**Ids:** TK-4, TK-8. An independent tester found it.
+**Ids:** TK-4, TK-8. An independent check found it.
 
 **How it showed.** `TimeoutException`, which trainers score, was raised for a command that had waited 5 s for a hold before it began, for one that was followed with `commands.connect` across a stall, and for every running command when its gateway was restarted.
 
@@ -12,10 +12,10 @@
 
 **Cost.** A gateway with such streams takes a second longer to stop.
 
-**A bug of the fix.** An independent tester found that one who connected was excused for a pause before the call too (BK-1). That is now taken off; `test_an_earlier_pause_excuses_no_timeout_of_one_who_connects` failed before.
+**A bug of the fix.** An independent check found that one who connected was excused for a pause before the call too (BK-1). That is now taken off; `test_an_earlier_pause_excuses_no_timeout_of_one_who_connects` failed before.
 
 **What no fix can reach.** A gateway that is killed or hangs says nothing, and the SDK raises its timeout by itself. That is part of [CL-13](harbor-through-e2b.md).
 `test_e2b_does_not_call_a_killed_gateway_a_timeout` and `test_e2b_does_not_call_a_hung_gateway_a_timeout` in [test_operations.py](../../sdk/python/tests/bugs/test_operations.py) are expected to fail, under `make known`.
 
-**Attempts to break it.** An independent tester reran both first scripts, which pass. **One thing broke that had worked:** after one pause, every later `commands.connect` that timed out was called interrupted, and a framework's sandbox was destroyed for it (BK-1). After 72874aa, 47 of 48 such calls were timeouts. Why one was still interrupted, at a load of about 80, is not known.
-Another tester connected with a timeout after no pause, after an earlier one, across one, and during one. Only the calls that a pause had taken time from were interrupted.
+**Attempts to break it.** An independent check reran both first scripts, which pass. **One thing broke that had worked:** after one pause, every later `commands.connect` that timed out was called interrupted, and a framework's sandbox was destroyed for it (BK-1). After 72874aa, 47 of 48 such calls were timeouts. Why one was still interrupted, at a load of about 80, is not known.
+Another check connected with a timeout after no pause, after an earlier one, across one, and during one. Only the calls that a pause had taken time from were interrupted.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a freeze takes about 10 ms longer. Any freeze with a slow thread reads one file for each thread, every 30 ms.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: three stages with a writer and a poller behind the lock, and 8 MiB spliced into a full socket. Both held.
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: three stages with a writer and a poller behind the lock, and 8 MiB spliced into a full socket. Both held.

@@ -13,4 +13,4 @@ Shared memory of over 256 TiB, and an address space with no gap of 16 GiB, are `
 
 **Cost.** Those two states cannot be saved, as before. If something else kills init within 10 s of the sandbox passing its own limit, that is taken for the sandbox's doing.
 
-**Attempts to break it.** A reviewer who did not write the fix tried huge memfds, files and System V segments, 32 TiB of shared memory, the limits on mappings and on addresses, and full message queues. Each gave `Uncapturable` or `OutOfMemory`.
+**Attempts to break it.** An independent review tried huge memfds, files and System V segments, 32 TiB of shared memory, the limits on mappings and on addresses, and full message queues. Each gave `Uncapturable` or `OutOfMemory`.

@@ -12,7 +12,7 @@
 
 **Cost.** A query for a listed name loses its EDNS options and its DNSSEC flags.
 
-**Attempts to break it.** A reviewer who did not write the fix tried an address in the authority or the additional section, two questions in either order, none, upper case, the
+**Attempts to break it.** An independent review tried an address in the authority or the additional section, two questions in either order, none, upper case, the
 response bit, an update, a wildcard name and truncated queries, against a resolver that echoes with success. It held: the address was never allowed.
 Another sent 4,500 mutated queries, with records in every section or with two questions, to a resolver that echoes them as a success.
 None taught an address.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed, and its tests pass: [unread-input.md](../unread-input.md). What follows is the record up to then.
 
-**Ids:** GT-1. An independent tester found it. It breaks P2, P5, P9 and P11. It came with the fix of [GC-6](pasted-text-is-cut.md). That bug was far worse, so the fix stays.
+**Ids:** GT-1. An independent check found it. It breaks P2, P5, P9 and P11. It came with the fix of [GC-6](pasted-text-is-cut.md). That bug was far worse, so the fix stays.
 
 **How it shows.** A canonical terminal has `ICRNL` off, or a return came behind a ^V. Unread byte 4,095 is that return, and byte 4,096 is a ^D. After a snapshot, a park or a pause the ^D is gone, in the parent too, with no error.
 The line is joined to the next one, or cannot be read until another line end comes. No text is lost. With one byte more or less before it, the ^D stays.

@@ -23,7 +23,7 @@ the two programs of the first hung their snapshots.
 **Cost.** A goroutine for each capture, and one more read of `/proc` for each thread of a threaded process. The neighbours' boxes stay locked until the group is
 over, so resuming one on the same host can wait for those two minutes. A process that is refused for its signals can keep 128 KiB of our scratch mapping.
 
-**Attempts to break it.** A reviewer who did not write the fix tried storms of real-time signals and of `SIGSTOP` and `SIGCONT`, a loop of `exec` beside short-lived tracers,
+**Attempts to break it.** An independent review tried storms of real-time signals and of `SIGSTOP` and `SIGCONT`, a loop of `exec` beside short-lived tracers,
 a write lease, a `close` behind a `splice`, a blocked `vfork` child and a huge memfd. Each time the neighbour was paused and `destroy` was immediate. A host with six of them stopped in 133 s,
-and had saved the neighbour in 5. None got as far as being left behind. The author did that with a chain of four leases: pause, snapshot, park and a waiting `exec` gave `Uncapturable` after
+and had saved the neighbour in 5. None got as far as being left behind. We did that with a chain of four leases: pause, snapshot, park and a waiting `exec` gave `Uncapturable` after
 about two minutes, and a stopping host saved the files.

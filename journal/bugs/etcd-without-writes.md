@@ -1,6 +1,6 @@
 # An etcd that took no writes cost a host
 
-**Ids:** TO-10. An independent tester found it.
+**Ids:** TO-10. An independent check found it.
 
 **How it showed.** Something else filled etcd for 10 s. When the alarm was disarmed, the cluster's only host was marked dead, in 2 of 12 rounds, and its sandboxes were lost.
 
@@ -12,5 +12,5 @@
 
 **Cost.** None known.
 
-**Attempts to break it.** An independent tester reran the first script for five rounds, with no loss. With etcd full for 12 s and one of three hosts killed meanwhile, the other two kept their sandboxes,
+**Attempts to break it.** An independent check reran the first script for five rounds, with no loss. With etcd full for 12 s and one of three hosts killed meanwhile, the other two kept their sandboxes,
 and the dead one's was reported lost 16.5 s after etcd took writes again. Nothing broke it.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** No independent check has tried.

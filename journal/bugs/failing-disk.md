@@ -13,7 +13,7 @@ silent.
 **Fix.** - The daemon samples the tracepoint `block_rq_error` for loop devices, which a request passes before its program hears of the failure. That
 is looked at before a command gets its result and before a capture, and interrupts the sandbox's commands and its next one
 (`disk/failures_unsafe.go`). On a machine without tracefs or perf events it reads `/dev/kmsg` instead, where the kernel prints the same requests at the same
-moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after ten every disk counts as having failed. Only a whole record of that form and priority counts: an independent tester forged one with the name of a program that crashed (BP-6). With neither, the host warns, and so does `forkyard doctor`.
+moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after ten every disk counts as having failed. Only a whole record of that form and priority counts: an independent check forged one with the name of a program that crashed (BP-6). With neither, the host warns, and so does `forkyard doctor`.
 - The host's disk is a third kind of outage (`outage.go`). It has one while reads of scratch or of offloaded memory keep failing, or while its probe
   has waited for a second and its device has ended no write. A sandbox that only keeps the disk busy brings about neither. A shorter stall, or a disk
   that is only slow, is not reported.
@@ -32,13 +32,13 @@ A disk that is only slow cannot be told from one that the sandbox keeps busy, so
 **Cost.** 20 KiB of locked memory for each processor. The disk is probed four times a second. A sandbox whose memory cannot be read is given up after
 30 s, and not three minutes. Where the kernel's log stands in, ten errors of any of the machine's disks interrupt all of a host's commands for five seconds.
 
-**Attempts to break it.** A reviewer who did not write the fix tried to earn the excuse with misaligned `O_DIRECT` buffers, a flood of `RWF_NOWAIT`,
+**Attempts to break it.** An independent review tried to earn the excuse with misaligned `O_DIRECT` buffers, a flood of `RWF_NOWAIT`,
 `RWF_ATOMIC`, `RWF_HIPRI` and zeroed ranges, and could not. They injected no faults. The check of the promises froze a disk for 8 s and shut
 one down. Every command that was touched ended as `Interrupted`, but programs still read `EIO` three times.
-An independent tester reran the first case of a failed read, and the test without perf events, which passed. But a sandbox could forge the kernel's log (BP-6):
+An independent check reran the first case of a failed read, and the test without perf events, which passed. But a sandbox could forge the kernel's log (BP-6):
 the crash of a program named `x error, dev loop7, sector 1` prints that name. On a host without perf events that had its own failure excused, and a neighbour's
 command `Interrupted`, each in five tries of six. That is fixed, and `TestTheKernelsLogStandsInForTheTracepoint` has such a line.
-Another tester reran the script. In one run, which was cut short, the control and seven tries were right. In another, the neighbour was `Interrupted` in five tries in a row, after three that were right.
+Another check reran the script. In one run, which was cut short, the control and seven tries were right. In another, the neighbour was `Interrupted` in five tries in a row, after three that were right.
 Other tests shared that machine, so real errors of their disks or overwritten records, which this fallback takes for any disk's failure, are the likely cause; the kernel's log was gone before that could be shown.
 
 **Also expected to fail,** under `make known`: the row `no log` of `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` in [test_machine_settings.py](../../sdk/python/tests/bugs/test_machine_settings.py), and `test_a_slow_disk_is_not_scored` in [test_slowness.py](../../sdk/python/tests/bugs/test_slowness.py).

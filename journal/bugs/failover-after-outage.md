@@ -15,6 +15,6 @@ Up to 22 s after the outage those two show a janitor the very same thing, so no 
 
 **Cost.** A single host that comes back over 9 s after the others is lost, where it had up to 30 s. Several that die together during an outage still take up to 37 s after it.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** An independent review read it, and ran nothing against it.
 
 **Its ending: incurable, and chosen so.** Hosts that died and hosts that are late send the same nothing. Waiting costs time; not waiting would cost a slow rack its sandboxes.

@@ -1,6 +1,6 @@
 # Failover is late beside an etcd that is slow and stalls
 
-**Ids:** FP-1. An independent tester found it, with `make promises` on seed 414251. **It is open.** It is akin to [PR-9](failover-beside-slow-etcd.md) and [PR-10](failover-after-outage.md).
+**Ids:** FP-1. An independent check found it, with `make promises` on seed 414251. **It is open.** It is akin to [PR-9](failover-beside-slow-etcd.md) and [PR-10](failover-after-outage.md).
 
 **How it showed.** A host was killed while every member of etcd was frozen for 0.3 s at a time, for 30 s. A janitor saw it dead after 22.6 s and fenced it after 29.8 s. Its sandbox answered elsewhere after 32.9 s.
 That breaks P31. Nothing wrong was answered. It was seen once. With seed 955623 the same scene's failover took 15.7 s.

@@ -13,4 +13,4 @@
 
 **Cost.** None. A failover is about eight transactions in a row, so a slow etcd still adds to it.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** An independent review read it, and ran nothing against it.

@@ -17,4 +17,4 @@ That the new ones waited to help the garbage collector is inferred: the waits ca
 
 **Cost.** None.
 
-**Attempts to break it.** An independent tester stopped lazyfs for 0.4 s, for 3 s, and eight times for 0.4 s. A command that waited for it was charged 0.3, 3.0 and 2.8 s, and was `Interrupted` in the last two. One that slept was charged nothing, and nor was either before or afterwards, at a load of over 100. The false silence itself was not forced.
+**Attempts to break it.** An independent check stopped lazyfs for 0.4 s, for 3 s, and eight times for 0.4 s. A command that waited for it was charged 0.3, 3.0 and 2.8 s, and was `Interrupted` in the last two. One that slept was charged nothing, and nor was either before or afterwards, at a load of over 100. The false silence itself was not forced.

@@ -2,7 +2,7 @@
 
 **Status.** TK-16 is an explicit error: the provider refuses `--no-sandbox-cleanup`, and `FORKYARD_KEEP_SANDBOXES=1` keeps sandboxes after the check. Inspect passes that setting to no method that runs in time, so the provider reads it from its caller's frame; the pinned release's test guards that. What follows is how it stood before.
 
-**Ids:** TK-15, TK-16. An independent tester found it.
+**Ids:** TK-15, TK-16. An independent check found it.
 
 **How it showed.** A fault in a task's second step left the trial the mean of the others, as a valid reward. A step's timeout that a pause had used up was scored as 0. With `--score-on-error`, Inspect scored a sample that a fault had failed.
 
@@ -17,4 +17,4 @@
 **Still open.** That last case. One row of `test_a_fault_that_the_solver_has_caught_is_not_scored` in [test_rewards.py](../../sdk/python/tests/frameworks/test_rewards.py) is expected to fail, under `make known`.
 It was left so, as only a hook could run then, and Inspect calls hooks in every evaluation on the machine, whatever its sandbox.
 
-**Attempts to break it.** An independent tester reran the three first scripts. No fault left a valid reward or a score, but for the case of `--no-sandbox-cleanup` above. Otherwise the change was only read.
+**Attempts to break it.** An independent check reran the three first scripts. No fault left a valid reward or a score, but for the case of `--no-sandbox-cleanup` above. Otherwise the change was only read.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed for the programs that we know to compare the two, with no fork and after any. [The rest](#what-is-left) has no cure, or a worse one.
 
-**Ids:** KN-30. **Found by** the authors, with ZDTM's `file_locks01`. Once every program was [shown constant numbers](../stubs-at-exec.md), an independent tester met it with no fork.
+**Ids:** KN-30. **Found by** our own tests, with ZDTM's `file_locks01`. Once every program was [shown constant numbers](../stubs-at-exec.md), an independent check met it with no fork.
 
 **How it showed.** `find -fstype overlay` matched nothing, `lsof` and `fuser` missed a process that only maps a file, and `lsof` showed no locks.
 
@@ -28,7 +28,7 @@ A restore in the middle has it begin again. The old routines keep their bytes an
   A family of b26c0424 remembers where its libraries' calls are, and so does not get that one.
 - `fuser` still found nothing. It reads a device as `major * 256 + minor`, so it misses mappings on any disk whose minor is over 255, as under Docker on a busy host. The constant device is now 10:254, in place of 0:524286.
   A family that was saved with the old one keeps it (`State.small_minor`), and so keeps that fault of `fuser`.
-- An independent tester found two wrong answers that the copy had made. `cp` refused it, as its `fstat` differed from the path's `stat` (CK-1). The copy now carries the original's numbers, which the stub of `fstat` gives back; that of `statx` does not.
+- An independent check found two wrong answers that the copy had made. `cp` refused it, as its `fstat` differed from the path's `stat` (CK-1). The copy now carries the original's numbers, which the stub of `fstat` gives back; that of `statx` does not.
   And a process that read its own `maps` by pid was shown the stub's memory, which was gone by then (CK-2). The stub now knows that line, and leaves the kernel's file in place.
 
 **Cost.** No system call for any other `open`, and ten to fifteen for one of these. Not timed.

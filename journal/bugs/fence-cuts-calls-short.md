@@ -26,7 +26,7 @@ always the same binary.
 The mark for the next command was at first not saved, so that a pause or a fork lost it. It is now one of the [marks](background-time.md) of the command table.
 `TestACallThatAFenceCutShortIsReportedAfterAPause` was the expected failure for that, and is a plain test.
 
-**Attempts to break it.** A reviewer who did not write the fix tried three fences in a row over background jobs blocked in `write`, `writev`, Unix and TCP `send`,
+**Attempts to break it.** An independent review tried three fences in a row over background jobs blocked in `write`, `writev`, Unix and TCP `send`,
 `MSG_WAITALL`, `epoll_wait`, `sigtimedwait`, `semop`, a terminal write, `sendfile`, 100 writing threads, a `vfork` and `getrandom`; in a plain sandbox, one whose capture had been
-refused, and three forks. No call was cut short. The author ran `TestFreezesCutNoCallShort` on cgroup v2 as well, in the guest with Linux 6.12, and
+refused, and three forks. No call was cut short. We ran `TestFreezesCutNoCallShort` on cgroup v2 as well, in the guest with Linux 6.12, and
 three fences over 120 forks in blocked writes, eight of which were being snapshotted or parked.

@@ -1,6 +1,6 @@
 # A FIFO's new reader sees a hangup that only an older one should
 
-**Ids.** CHK-16. **Found by** the authors' random test.
+**Ids.** CHK-16. **Found by** our own random test.
 
 **How it showed.** In the random test of descriptors (seed 571054156). One reader of a FIFO had seen its writer close, and another was opened afterwards. After a fork `poll` gave `POLLHUP` for both.
 
@@ -12,4 +12,4 @@
 
 **Cost.** `File` has a new field.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the random test with such steps put back, for 6 seeds of 40 rounds, with no difference.
+**Attempts to break it.** An independent review ran the random test with such steps put back, for 6 seeds of 40 rounds, with no difference.

@@ -13,4 +13,4 @@ That test stops and continues lazyfs, which is its child. That the `SIGCHLD`s we
 
 **Cost.** Two more system calls for each such open.
 
-**Attempts to break it.** An independent tester signalled a real daemon during a write to an inherited file of 64 MiB. That took 0.18 s, and before the fix as long as the signals, 15 s. Twelve races with a destroy, a pause, a park or a snapshot were right.
+**Attempts to break it.** An independent check signalled a real daemon during a write to an inherited file of 64 MiB. That took 0.18 s, and before the fix as long as the signals, 15 s. Twelve races with a destroy, a pause, a park or a snapshot were right.

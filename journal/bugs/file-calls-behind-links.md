@@ -2,7 +2,7 @@
 
 **Status.** Links into `/dev` are now refused ([copies.md](../copies.md)). A begun line is saved, a tab counts as part of one, and a key that a raw terminal has passed on does not. What is left of UK-11 is a line that was erased, or begun before the terminal changed its mode. The kernel reports only whole lines (`TIOCINQ`), and takes input in by a work queue, so no host can know whether part of one is waiting.
 
-**Ids.** UK-11, its third and fourth parts. The third is open. **Found by** an independent tester.
+**Ids.** UK-11, its third and fourth parts. The third is open. **Found by** an independent check.
 
 **How it showed.** With `/null` a link to `/dev/null`, `write` and then `read` gave the data, where `cat` gave nothing. And `cat` on a terminal waited for ever after `send("abc", close=True)`.
 
@@ -18,6 +18,6 @@ Nothing has been tried for links: each kind of call would have to check where it
 
 **Also expected to fail,** under `make known`: `test_closing_a_terminal_ends_a_line_that_was_begun_before_a_pause` in [test_small_differences.py](../../sdk/python/tests/bugs/test_small_differences.py).
 
-**Attempts to break it.** An independent tester closed a terminal after part of a line, also across a snapshot and a park, and `cat` ended. After a tab it still does not.
+**Attempts to break it.** An independent check closed a terminal after part of a line, also across a snapshot and a park, and `cat` ended. After a tab it still does not.
 **If the last key was taken by a raw reader, or erased the line, one close now ends two readers in a row (XC-4).** Before the fix it ended one.
 The fix stays, as the old bug was worse, and the host can only guess at the line. `test_closing_a_terminal_ends_one_reader` in the same file is expected to fail for the raw reader and for the tab.

@@ -2,7 +2,7 @@
 
 **Status.** What is left has no cure: [stubs-at-exec.md](../stubs-at-exec.md#what-is-left).
 
-**Ids.** TC-8. An independent tester found it. It is open under a debugger and through `/proc`, as is one trifle that came with it.
+**Ids.** TC-8. An independent check found it. It is open under a debugger and through `/proc`, as is one trifle that came with it.
 
 **How it showed.** Under `ulimit -f`, as judges set, opening a larger inherited file for writing killed the process with `SIGXFSZ`, or gave `EFBIG`. SQLite then called its database read-only. It needed a fork or a resume.
 
@@ -10,7 +10,7 @@
 
 **Fix.** If the file is larger than the limit, it goes the way of a sparse one (`process/sparse.go`): the call is called off, the daemon copies the attributes up, and then any data while the thread waits in its second try.
 At first the daemon opened the file for writing instead, which missed the calls that copy no data. Lifting the limit for a moment would take `CAP_SYS_RESOURCE`, which a host may lack. It does not help while a debugger has
-the thread or a process that maps the file, nor a file that is opened through a link in `/proc` other than the thread's own `fd/N`, or does not fit on the disk. An independent tester found that `/dev/fd/N` was missed (BL-2).
+the thread or a process that maps the file, nor a file that is opened through a link in `/proc` other than the thread's own `fd/N`, or does not fit on the disk. An independent check found that `/dev/fd/N` was missed (BL-2).
 `FS_IOC_GETFLAGS` gave `ENOTTY` on an inherited file, so `lsattr` and `chattr` failed; lazyfs now answers as ext4 does for a file with no flags.
 
 **Still open.** A zombie that had dumped core comes back without that bit in its status: the kernel sets it only once it has written a core file, and that would be one of init's memory.
@@ -20,7 +20,7 @@ the thread or a process that maps the file, nor a file that is opened through a 
 
 **Cost.** Each copy-up reads the thread's limits. Such a one stops the sandbox for a moment, and an inotify watch sees one more `IN_ATTRIB`.
 
-**Attempts to break it.** An independent tester reran the first script, whose case of `ulimit -f` passes, as does that of `lsattr` after 8d91c05.
+**Attempts to break it.** An independent check reran the first script, whose case of `ulimit -f` passes, as does that of `lsattr` after 8d91c05.
 Another made nineteen kinds of first change, also with two names and as another user, which held, but for an open through `/dev/fd` (BL-2).
 After bcb64f6 all twenty held.
 

@@ -1,6 +1,6 @@
 # A first write to a sparse file holds up the siblings that have it
 
-**Ids.** UC-7, UC-9. UC-7 is open, and UC-9 in part. **Found by** an independent tester.
+**Ids.** UC-7, UC-9. UC-7 is open, and UC-9 in part. **Found by** an independent check.
 
 **Status.** The waits remain, but [the meter](../one-meter.md) now reports them: our deadline stops, and after a second a timer of its own interrupts.
 
@@ -20,4 +20,4 @@ Two more are expected to fail there, for what is left of UC-9. In each a strange
 `TestAHeldSandboxHoldsUpNoStrangersFirstWrite` in [held_first_write_test.go](../../internal/sandbox/held_first_write_test.go), and
 `test_a_conversion_of_memory_holds_up_no_strangers_first_write` in [test_slowness.py](../../sdk/python/tests/bugs/test_slowness.py). When the conversion waited for a store that was slow, the stranger was `Interrupted`.
 
-**Attempts to break it.** An independent tester only read the fix for UC-9, and ran the same change against [the deadlock](two-first-writes-deadlock.md) within one sandbox.
+**Attempts to break it.** An independent check only read the fix for UC-9, and ran the same change against [the deadlock](two-first-writes-deadlock.md) within one sandbox.

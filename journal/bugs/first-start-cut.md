@@ -15,5 +15,5 @@ been ready, and one that still has it is begun again. The wait for etcd has a de
 
 **Cost.** Some more syncs at the first start.
 
-**Attempts to break it.** A reviewer who did not write the fix tried an empty directory for etcd, and first starts that were cut twice and left garbage for the database or the
+**Attempts to break it.** An independent review tried an empty directory for etcd, and first starts that were cut twice and left garbage for the database or the
 temporary log. It held: each started and kept its cluster. These were files laid out by hand, not real cuts, and the keys were not tried.

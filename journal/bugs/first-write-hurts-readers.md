@@ -3,7 +3,7 @@
 **Status.** A program's write now kills no reader, and is denied with `ETXTBSY` instead (`test_a_reader_at_its_limit_survives_a_first_write`): [stubs-at-exec.md](../stubs-at-exec.md#what-is-left).
 
 **Ids.** KN-17. It is open where the debugger has the writer, or a process that maps the file, and for a reader at its hard limit on descriptors if the host
-lacks `CAP_SYS_RESOURCE`. **Found by** the authors; the review of 20b9ba7 listed it.
+lacks `CAP_SYS_RESOURCE`. **Found by** our own tests; the review of 20b9ba7 listed it.
 
 **How it showed.** The first write to an inherited file killed a process that had it mapped and open over 256 times. While any process was traced, it
 failed with `ETXTBSY` if the file was mapped.
@@ -23,11 +23,11 @@ Expected to fail there, run by `make known`: `test_a_file_can_be_written_while_a
 `test_a_reader_at_its_hard_limit_survives_a_first_write` (a plain test where the capability is there).
 So is `test_a_mapped_file_can_be_written_while_a_debugger_has_the_writer` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).
 
-An independent tester found that a reader which has used up its `RLIMIT_AS` is killed too, as the calls that renew it need pages of scratch. No fix has been tried.
+An independent check found that a reader which has used up its `RLIMIT_AS` is killed too, as the calls that renew it need pages of scratch. No fix has been tried.
 `test_a_reader_with_no_address_space_left_survives_a_first_write` shows it, under `make known`.
 
 **Cost.** Two more short runs in each reader, and two calls to set its limit.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 700 locked descriptors at the soft limit, which held. A reader that has used up
+**Attempts to break it.** An independent review tried 700 locked descriptors at the soft limit, which held. A reader that has used up
 its hard limit too is still killed, and now has an expected failure.
-An independent tester saw the soft limit hold, and come back unchanged, after a fork and after a pause. Their machine lacked `CAP_SYS_RESOURCE`, so the reader at its hard limit was killed, and the raising of that limit was only read.
+An independent check saw the soft limit hold, and come back unchanged, after a fork and after a pause. Their machine lacked `CAP_SYS_RESOURCE`, so the reader at its hard limit was killed, and the raising of that limit was only read.

@@ -3,7 +3,7 @@
 **Status.** KN-6 and BL-8 are fixed from level 2 on, by stubs that make the call again: [stubs-at-exec.md](../stubs-at-exec.md). The tests that are called expected failures below now pass.
 
 **Ids.** KN-6, BL-8. It is fixed for the thread that copies and for one that opens the file later in that copy. It is open for a traced thread, for the child of a `vfork` that has to wait at the gate,
-and for threads that begin to open one file at the same moment. **Found by** the authors; the review of 20b9ba7 listed it.
+and for threads that begin to open one file at the same moment. **Found by** our own tests; the review of 20b9ba7 listed it.
 
 **How it showed.** In a fork, a program with a handler for `SIGCHLD` that lacks `SA_RESTART` started short children and opened inherited
 files for writing. About 140 of 200 opens failed, and none in the parent.
@@ -42,14 +42,14 @@ that thread. The process gets one more page. On a machine at a load of 110, open
 against 1.7 to 1.8 ms for 300 others in turn with them and with signals blocked (three runs). For a second or more after a copy begins, each
 `stat` of that file is a request to lazyfs.
 
-**Attempts to break it.** A reviewer who did not write the fix ran `open`, `truncate`, `rename`, `link`, `chmod` and `setxattr` on 120
+**Attempts to break it.** An independent review ran `open`, `truncate`, `rename`, `link`, `chmod` and `setxattr` on 120
 inherited files under 5,000 `SIGCHLD` a second, and snapshotted and paused a thread that was copying 30 files of 20 MB under `SIGUSR1`. No
 call failed, and its mask stayed empty. After the two later fixes another had one thread open 300 files under a signal every
 0.3 ms, through eight snapshots and parks, which held. With three threads that opened the same files at the same moment, over 30 of the
 first 170 opens failed.
 
 ## During an outage of the store (BL-8)
-**Who found it.** An independent tester's `make promises` on 8c4e5a2, with seed 417263.
+**Who found it.** An independent check's `make promises` on 8c4e5a2, with seed 417263.
 
 **How it showed.** `first_writes` got `EINTR` once, during an outage of 30 s. That program has one thread, is not traced, and handles `SIGCHLD`. Its command was `Interrupted`, so nothing was scored.
 
@@ -66,5 +66,5 @@ For CI, `TestASignalFailsNoCopyUpThatStopsLate` and `TestACopyUpThatDoesNotStopK
 
 **Cost.** One thread of the daemon for each such sandbox, which looks every 20 ms until the outage ends. Whoever wants the gate waits up to that much longer.
 
-**Attempts to break it.** An independent tester took the store away for 25 s under first writes to plain, mapped, sparse and changed files. All opened, where three of the four had failed before the fix, and a command, a file call, a kill and a destroy 13 s in were not held up.
+**Attempts to break it.** An independent check took the store away for 25 s under first writes to plain, mapped, sparse and changed files. All opened, where three of the four had failed before the fix, and a command, a file call, a kill and a destroy 13 s in were not held up.
 With a pause at that point the call still got `EINTR`, as is said above.

@@ -14,4 +14,4 @@ unsent output. The room is still bounded: a retry after more than that, or on a 
 
 **Cost.** On a host whose commands print more than the pool's memory in a minute, their output is also written to disk. A wait for that stops a command's deadline.
 
-**Attempts to break it.** For CHK-19 an independent tester read the change, and had four sandboxes of one host each print 6 MB 25 times. Every output was whole. No reply was cut, so the retry itself was not tried.
+**Attempts to break it.** For CHK-19 an independent check read the change, and had four sandboxes of one host each print 6 MB 25 times. Every output was whole. No reply was cut, so the retry itself was not tried.

@@ -13,5 +13,5 @@
 
 **Cost.** Large outputs have that much less room. A repeat that needs a larger output during a flood can still be `Interrupted`, as the pool is bounded.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 600,000 random operations and 40 concurrent runs, which kept the package's invariants and its bound. They found that the eighth was also a cap, so that
+**Attempts to break it.** An independent review ran 600,000 random operations and 40 concurrent runs, which kept the package's invariants and its bound. They found that the eighth was also a cap, so that
 short results were dropped while an older flood stayed. That is mended (`TestShortStreamsTakeTheRoomOfAnOldFlood`, which failed before).

@@ -2,7 +2,7 @@
 
 **Ids.** CHK-18, and CHK-20, which came with the fix. It is of the kind of SEC-13.
 
-**How it showed.** The reviewer of the fix of SEC-5 found it. In a restored process with 30,000 mappings, 200 threads repeated `MADV_WIPEONFORK`. Its pause was `Unavailable` for as long as the client tried:
+**How it showed.** The review of the fix of SEC-5 found it. In a restored process with 30,000 mappings, 200 threads repeated `MADV_WIPEONFORK`. Its pause was `Unavailable` for as long as the client tried:
 "flood did not stop in time, waiting in `__seccomp_filter`". With `MADV_FREE` the pause was refused, but for "process 1 (init)". Neighbours were not harmed.
 
 **Cause.** There were four.
@@ -21,11 +21,11 @@ That is CHK-20, which CI found. The case is unchanged, and runs under `make know
 
 **Cost.** A call that waits for its turn has a second goroutine, and looks every 50 ms whether it must give way. One more refusal by name.
 
-**Attempts to break it.** The first fix dealt with the first cause alone. A reviewer who did not write it found no lost or doubled call, but that calls which waited over 50 ms lost their order.
+**Attempts to break it.** The first fix dealt with the first cause alone. An independent review found no lost or doubled call, but that calls which waited over 50 ms lost their order.
 In `make known` on c2fb212, at a load of 90, the flood of `MADV_WIPEONFORK` still had init blamed, and that of `MADV_FREE` earned `Unavailable`. That led to the other three.
-An independent tester ran both rows of the test of floods on the last fix, which passed. Twelve threads that repeated `MADV_FREE`, `MADV_WIPEONFORK` and
+An independent check ran both rows of the test of floods on the last fix, which passed. Twelve threads that repeated `MADV_FREE`, `MADV_WIPEONFORK` and
 `MADV_DONTNEED`, and checked their bytes, held through snapshots, forks, parks, an offload and pauses.
-Another independent tester compared the marked test of CHK-20 with the case that failed: it has the same 1,200 and 20,000 mappings and the same stop, and `flood_of_discards` has its 400 threads. The marked test does run that case, which passed twice, in about a second.
+Another independent check compared the marked test of CHK-20 with the case that failed: it has the same 1,200 and 20,000 mappings and the same stop, and `flood_of_discards` has its 400 threads. The marked test does run that case, which passed twice, in about a second.
 But `make known` does not use the race detector, without which CHK-20 had not shown by then, and CI no longer has the case that had init blamed. The change that counts a thread's waits after 30 ms, and not after 200 rounds, was only read; nothing was found.
 
 ## The host's own slowness (CHK-20)
@@ -37,7 +37,7 @@ it was refused without the fix, and stopped with it. At that speed its program t
 
 **Cost.** Two reads of `/proc` for each freeze. On a starved host a call that truly is too slow earns `Unavailable` after 40 s, and not a refusal by name after 10.
 
-**Attempts to break it.** An independent tester paused both floods beside six busy loops of the same sandbox, on three cores of a crowded machine. They were paused, in 1 and 9 s.
+**Attempts to break it.** An independent check paused both floods beside six busy loops of the same sandbox, on three cores of a crowded machine. They were paused, in 1 and 9 s.
 No call kept the gate for 10 s, so the new branch was only read.
 
 ## A flood of `MADV_FREE` on a loaded machine

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix had two pools of four workers inherit a client, and used it in the parent meanwhile. Every answer was right, with no stall.
+**Attempts to break it.** An independent review had two pools of four workers inherit a client, and used it in the parent meanwhile. Every answer was right, with no stall.

@@ -1,6 +1,6 @@
 # `forward` cuts an upload that waits for its server
 
-**Ids:** GK-8. An independent tester found it. It is fixed.
+**Ids:** GK-8. An independent check found it. It is fixed.
 
 **How it showed.** A server in a sandbox accepted a connection, and began to read after 30 s. Its client sent 100 MiB through Python's `forward`. Both got a reset, and `.error` was `Unavailable`, on a healthy cluster.
 
@@ -14,5 +14,5 @@
 
 **Cost.** An idle connection still notices within 15 s that its gateway is cut off. One with bytes on their way now waits for the kernel's own limit, which is about 15 minutes.
 
-**Attempts to break it.** Another independent tester found that closing a client then hung beside an upload that nobody read (GL-1). Closing now gives such sockets their limit back, and `test_a_client_closes_beside_an_upload_that_nobody_reads` shows that, under `make known`.
+**Attempts to break it.** Another independent check found that closing a client then hung beside an upload that nobody read (GL-1). Closing now gives such sockets their limit back, and `test_a_client_closes_beside_an_upload_that_nobody_reads` shows that, under `make known`.
 A pause or a destroy reset a stalled upload at once.

@@ -1,6 +1,6 @@
 # A forwarded connection tries only one gateway
 
-**Ids:** GK-4. An independent tester found it. It is fixed.
+**Ids:** GK-4. An independent check found it. It is fixed.
 
 **How it showed.** One of two gateways was down. Commands all ran. But one connection through Python's `forward` was closed with no answer every 10 s, for as long as the gateway was down. Its client cannot tell that from a server that has failed; only `.error` says why.
 
@@ -15,4 +15,4 @@ Python tries no other gateway once one has answered that the sandbox is unavaila
 
 **Cost.** A connection that cannot be made fails only after a try for each gateway.
 
-**Attempts to break it.** Another independent tester only read it, and found nothing.
+**Attempts to break it.** Another independent check only read it, and found nothing.

@@ -15,5 +15,5 @@ Every restored process has that stub; ptrace is left for calls from generated co
 
 **Cost.** Stubs have changed, so process state is of version 4, and older saves are refused. Memory that is used again at once must be faulted in again. Not timed.
 
-**Attempts to break it.** A reviewer who did not write the fix freed 160 MiB that was restored or offloaded, and took 150 more under a limit of 256. It held.
+**Attempts to break it.** An independent review freed 160 MiB that was restored or offloaded, and took 150 more under a limit of 256. It held.
 Another checked that the stub's form still gives `EINVAL` for files, shared memory and misaligned ranges, and keeps rewritten pages.

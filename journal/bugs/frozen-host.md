@@ -17,4 +17,4 @@ On a real host, `test_debuggers_that_fill_a_host_do_not_freeze_it` and `test_com
 
 **Cost.** A sandbox can lose its processes, explicitly, where the host used to stand still until somebody destroyed one.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** No independent check has tried yet.

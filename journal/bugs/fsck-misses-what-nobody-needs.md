@@ -1,6 +1,6 @@
 # After a restore of etcd, `fsck` misses packs that nothing needs
 
-**Ids:** GO-5. It is fixed. An independent tester found it.
+**Ids:** GO-5. It is fixed. An independent check found it.
 
 **How it shows.** A sandbox was resumed, replaced its data and was snapshotted. etcd was backed up. The sandbox was paused, a collection ran, and etcd was restored.
 `fsck` failed with "acknowledged data is missing", for packs "which a host runs on". No host ran anything, and a fork of the last saved state was sound on a cold host.

@@ -13,4 +13,4 @@ It reads those before it hands anything out: it used to do both at once, and the
 
 **Cost.** None.
 
-**Attempts to break it.** An independent tester read its last change, and ran `fsck` with one janitor on whole and damaged stores, which it reported rightly. Nobody else has tried it with several janitors.
+**Attempts to break it.** An independent check read its last change, and ran `fsck` with one janitor on whole and damaged stores, which it reported rightly. Nobody else has tried it with several janitors.

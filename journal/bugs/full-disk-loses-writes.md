@@ -2,7 +2,7 @@
 
 **Ids.** DSK-9. What is left needs a program that sets out to cause it, and is always reported.
 
-**Found by** the review of 20b9ba7; what is left by the authors.
+**Found by** the review of 20b9ba7; what is left by our own tests.
 
 **How it showed.** A sandbox wrote and synced a thousand small files with holes, and then filled its disk. A hundred of them gave `EIO` from then on,
 and no save succeeded.
@@ -29,9 +29,9 @@ and another written, it owed nothing by that account, and write-back then took 2
 **Cost.** `df` shows a size that is a quarter larger; what is free is as before. A sandbox that keeps writing and deleting can take that much more of
 its host's disk. `Disk.Err` reads one more file of sysfs.
 
-**Attempts to break it.** A reviewer who did not write the fix filled disks of 16 and 48 MiB under random `O_DIRECT` pages in an allocated file,
+**Attempts to break it.** An independent review filled disks of 16 and 48 MiB under random `O_DIRECT` pages in an allocated file,
 random and descending pages with `sync_file_range`, and files of five extents. None gave an error, and the hashes held after a pause.
-An independent tester reran the first case, which held, and tried to make ext4 print a message that would end a sandbox falsely. Three processes kept disks of
+An independent check reran the first case, which held, and tried to make ext4 print a message that would end a sandbox falsely. Three processes kept disks of
 32 and 128 MiB full for 16 s with random direct, buffered and mapped writes, `fallocate` in eight modes, truncations, attributes, flags and `FIEMAP`. Neither
 sandbox was ended, and their snapshots succeeded.
 

@@ -14,7 +14,7 @@ admitted, would take etcd above a third of the quota, and snapshots are refused 
 
 **Cost.** A third of the quota is usable: 300,000 records of up to 9 KiB in the advised 8 GiB. Near that, a resume soon after a pause is refused until the history has been compacted.
 
-**Attempts to break it.** A reviewer who did not write the fix filled etcd all the same, with 124 resumes of one live sandbox, each of which now writes its key. That is why rewrites are
+**Attempts to break it.** An independent review filled etcd all the same, with 124 resumes of one live sandbox, each of which now writes its key. That is why rewrites are
 counted too (`TestChangesToOneSandboxDoNotFillEtcd`).
 
 ## The guard moves into the ledger

@@ -14,4 +14,4 @@ was tried first: the tails of many packs still came in bursts, syncs took 2 s, a
 
 **Cost.** A park is no faster than the disk. On a busy machine one of 256 MiB took 0.47 to 0.72 s, against 0.48 to 0.55 s.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** No independent check has tried yet.

@@ -19,6 +19,6 @@ Expected to fail, under `make known`: `test_futex_wake_op_works_on_offloaded_mem
 
 **Cost.** One more system call for each such operation through `syscall()`.
 
-**Attempts to break it.** A reviewer who did not write the fix tried `WAKE_OP` on untouched, bad and misaligned words. Each gave Linux's answer.
+**Attempts to break it.** An independent review tried `WAKE_OP` on untouched, bad and misaligned words. Each gave Linux's answer.
 
 **Also expected to fail,** under `make known`: `test_a_priority_futex_works_on_offloaded_memory` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).

@@ -1,6 +1,6 @@
 # A gateway that faced an empty etcd stayed ready, and found nothing
 
-**Ids:** UO-3. An independent tester found it. It is fixed for roles that were running.
+**Ids:** UO-3. An independent check found it. It is fixed for roles that were running.
 
 **How it showed.** etcd lost its data and came back empty. The gateway answered `NotFound` for saved sandboxes, and a resume by label succeeded with none. One that had started meanwhile refused every write once the backup was restored, with `/readyz` 200.
 
@@ -18,5 +18,5 @@
 **What cannot be told.** To a role that starts on it, an etcd that has lost its data is a new one, and several clusters may share a bucket. So it founds a cluster, which has another id and touches none of the old one's packs.
 Once the backup is restored it says that etcd holds another cluster, and must be restarted.
 
-**Attempts to break it.** An independent tester gave a running gateway an empty etcd. `/readyz` was 503, a read and a resume by label were `Unavailable`, and `status` said why.
+**Attempts to break it.** An independent check gave a running gateway an empty etcd. `/readyz` was 503, a read and a resume by label were `Unavailable`, and `status` said why.
 With the backup restored it was ready within a second, with no restart.

@@ -17,7 +17,7 @@ to 64 KiB, as a few bytes can make the server set those aside.
 **Cost.** Headers over 64 KiB are refused, where 1 MiB was allowed. During a flood, connections that never show a key, such as a health check's or a public port's, are closed too.
 The counts are estimates, so the true peak may be several times the bound.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 9,000 HTTP/2 connections with only a frame's header, which took 269 MiB, and **broke it** with 2,500 connections
+**Attempts to break it.** An independent review tried 9,000 HTTP/2 connections with only a frame's header, which took 269 MiB, and **broke it** with 2,500 connections
 that each stopped in 9,000 tiny headers: 1,712 MiB. Bytes that may be headers now count 24 times (`TestHeadersThatNeverEndAreCountedAsTheyAreParsed`). A call with a key got through both floods.
 The same flood then took 150 MiB. In bursts of 5,000 and 7,500 connections with a key and 64 KiB each, at a gateway on one busy core, none was cut; nor were 5,000 that came while it was stopped.
 More than about 8,000 that are open at once and have yet to send anything would be.

@@ -2,7 +2,7 @@
 
 **Status.** No cure. From level 2 on such code disagrees with the C library even without a fork: [stubs-at-exec.md](../stubs-at-exec.md#what-is-left).
 
-**Ids:** KN-32. It is open. **Found by** the authors; the review of 20b9ba7 listed it.
+**Ids:** KN-32. It is open. **Found by** our own tests; the review of 20b9ba7 listed it.
 
 **How it shows.** Generated or self-unpacking code that calls `stat` sees a file's device and inode numbers change at a fork, with no warning. Mapping over our page of
 stubs crashes.

@@ -21,4 +21,4 @@ Expected to fail, under `make known`: `test_e2b_does_not_call_a_hold_a_short_tim
 - **Harbor's own timeout after a pause.** It passes in the trainer, between calls, and the next calls are the verifier's, as after an agent that has finished. We would have to end every trial that is ever paused.
   A command's timeout of under 2.5 s is not guarded either, and a fault that keeps a call from every gateway is not seen.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** An independent review read it, and ran nothing against it.

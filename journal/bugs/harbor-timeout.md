@@ -16,4 +16,4 @@ Raising was not enough: with `fail_on_error=False` Inspect still counted the sco
 
 **Cost.** An agent that would have run out of time anyway is not scored either, if its trial was paused.
 
-**Attempts to break it.** A reviewer who did not write the fix paused an Inspect sample under `time_limit`, `working_limit` and a solver's own `with time_limit`, and held one pause past the limit. None was scored. Harbor's part was not tried.
+**Attempts to break it.** An independent review paused an Inspect sample under `time_limit`, `working_limit` and a solver's own `with time_limit`, and held one pause past the limit. None was scored. Harbor's part was not tried.

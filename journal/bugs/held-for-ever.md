@@ -12,5 +12,5 @@
 
 **Cost.** Where no host has room, the call now waits to resume, and so for more free disk than would have ended the hold.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a file call of 40 MiB in place of the command. That broke the first form: it waits for the hold
+**Attempts to break it.** An independent review tried a file call of 40 MiB in place of the command. That broke the first form: it waits for the hold
 before it counts as a call. It now counts as queued, and the second test has that case.

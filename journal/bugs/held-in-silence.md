@@ -18,4 +18,4 @@ in five runs each on a loaded machine. They write several GB a second, so no rat
 
 **Cost.** A caller that would have waited for longer gets an error.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** An independent review read it, and ran nothing against it.

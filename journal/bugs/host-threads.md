@@ -15,4 +15,4 @@ Expected to fail, under `make known`: `test_a_bystanders_fork_succeeds_beside_ne
 **Cost.** Three small reads as a command ends. Nothing is parked to make room, so the fork still fails. On cgroup v2 from Linux 6.11 the kernel does not say whose fork it refused, so every sandbox that has run meanwhile is interrupted; that path has not been run.
 On a host that is three quarters full, a program that meets its own limit and lets its threads go within a tenth of a second earns the excuse.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** An independent review read it, and ran nothing against it.

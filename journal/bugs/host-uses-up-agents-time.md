@@ -2,7 +2,7 @@
 
 **Status.** Fixed. During any call the provider already asked its gateway for a sign of life each second. It now asks `/reach/SANDBOX`, which the gateway answers once the sandbox's host has. That reads no record, a sandbox cannot slow it, and it covers listings, removals and input too. What follows is how it stood before.
 
-**Ids:** WK-9, WK-2. An independent tester found it. Part of it is **open.**
+**Ids:** WK-9, WK-2. An independent check found it. Part of it is **open.**
 
 **How it showed.** Under our Harbor provider an agent that needed 5 of its 25 s got a valid 0, when its host was cut from the gateway for 30 s during a command (WK-9). So it did after a cut of 9 s. Inspect's `time_limit` did the same.
 An agent also got a valid 0 when its host's daemon stood still for 3.5 s during an upload (WK-2). The same stall during a command was not scored.
@@ -20,4 +20,4 @@ tries again by itself (`follow` in `gateway/guest.go`) while it answers the clie
 Two cures were weighed, and neither was built. To compare a command's `run_us` with the client's clock would excuse any sandbox that draws out the end of its output. To ask for the record while a command runs
 would cost a read of etcd every second for every trial. The host would have to say when it sent the exit.
 
-**Attempts to break it.** An independent tester ran Harbor agents that time out with no fault: after a small upload they got 0, and after an upload of 288 MiB in three of four trials; the fourth, on an overloaded machine, had no reward. A sandbox that holds a lease on a file while it is downloaded has its timeout excused, as it had before this fix (ZK-3). The cut from the gateway was only read.
+**Attempts to break it.** An independent check ran Harbor agents that time out with no fault: after a small upload they got 0, and after an upload of 288 MiB in three of four trials; the fourth, on an overloaded machine, had no reward. A sandbox that holds a lease on a file while it is downloaded has its timeout excused, as it had before this fix (ZK-3). The cut from the gateway was only read.

@@ -16,5 +16,5 @@ that it has begun: it pauses each sandbox in the state that it came with. The fo
 **Cost.** Host calls have `elsewhere`. When the whole store fails, a cold start may be given up once for each host that does not know yet.
 A sandbox that has started by the time that its host is cut off stays there, and waits as in any outage.
 
-**Attempts to break it.** A reviewer who did not write the fix tried resumes that prefer a real host whose store had just begun to answer 403, to answer 503, or to drop
+**Attempts to break it.** An independent review tried resumes that prefer a real host whose store had just begun to answer 403, to answer 503, or to drop
 connections. It held: each sandbox was on the sound host within 6 s, with its file and its generation.

@@ -14,6 +14,6 @@ for its time to live, or for an hour, so a night with the hosts off loses nothin
 
 **Cost.** What a stopped cluster has saved now expires if it is not used for its time to live after the start. `HostBatch` has `displaces`, so upgrade gateways before draining upgraded hosts.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a pause by label that raced a drain, extending, holding and pausing a displaced sandbox, and a cluster stopped for longer than the time to live. It held.
+**Attempts to break it.** An independent review tried a pause by label that raced a drain, extending, holding and pausing a displaced sandbox, and a cluster stopped for longer than the time to live. It held.
 
 Such a sandbox is now kept for a day past its time, by [one rule](../expiry.md), and those tests have changed with that.

@@ -2,7 +2,7 @@
 
 **Status.** BP-4 stays as it is. The refusal is explicit, and needs `tar --acls` with an `/etc/passwd` of over 1 MiB or behind a hard link. The changed number cannot be cured: the tar has only the name.
 
-**Ids:** RS-8. **Found by** the review of 20b9ba7; the ACLs as text and the long paths by a reviewer of the first fix.
+**Ids:** RS-8. **Found by** the review of 20b9ba7; the ACLs as text and the long paths by a review of the first fix.
 
 **How it showed.** An import dropped ACLs, took the first of several images, left a file in place that a device node had replaced, failed on a hard link to one, and took attributes that made their file unwritable.
 
@@ -19,10 +19,10 @@ passed over, as container engines do with all, and the image is what they make o
 
 **Cost.** Such layouts and attributes are now `Invalid`, as is a plain tar with an ACL for a name that it does not define. Each layer is fetched once more.
 
-**Attempts to break it.** One reviewer who did not write the fix tried hard links to devices, and devices over directories, links and mount points; those held. Another tried an ACL through a write, a rename and a pause, which held too, and found four things.
+**Attempts to break it.** One independent review tried hard links to devices, and devices over directories, links and mount points; those held. Another tried an ACL through a write, a rename and a pause, which held too, and found four things.
 `user.*` on a link or a FIFO, and the name `user.` alone, made a file unchangeable; they are now left out (`TestAttributesThatLinuxCannotHaveAreLeftOut`). ACLs in the text form of `tar --acls` were dropped.
 And `mv` copied a file that had 3,470 bytes of attributes and a path of 800, probably for `EXDEV`, as overlayfs had no room to record that path. Both were fixed later.
-An independent tester reran the first cases, and imported ACLs as text and as attributes on a file, a hard link, a FIFO and directories, which held. A tar is
+An independent check reran the first cases, and imported ACLs as text and as attributes on a file, a hard link, a FIFO and directories, which held. A tar is
 wrongly refused for a name that it does define if its `/etc/passwd` is very large or is stored as a hard link (BP-4); the refusal and [images.md](../../docs/images.md) now say so. GNU tar writes the names of the machine
 that packs, even with `--numeric-owner`, so an ACL changes in silence where the image has another number for that name. The room for long paths was only read.
 

@@ -1,6 +1,6 @@
 # An import from a pipe lacked its first files
 
-**Ids:** TK-9. An independent tester found it.
+**Ids:** TK-9. An independent check found it.
 
 **How it showed.** `forkyard image import <(docker export c) NAME` succeeded, without all that came before `bin`.
 
@@ -12,4 +12,4 @@
 
 **Cost.** That refusal.
 
-**Attempts to break it.** An independent tester reran the first script. Both pipes were refused, and a file and `-` were whole. An import from `-` whose gateway was killed failed, and left no image.
+**Attempts to break it.** An independent check reran the first script. Both pipes were refused, and a file and `-` were whole. An import from `-` whose gateway was killed failed, and left no image.

@@ -16,4 +16,4 @@ the review's reproducer failed there.
 
 **Cost.** A host of 2 GiB imports about 500,000 files at most, and a few images at a time.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 500 PAX headers of 900 KB, and 100,000 hard links to a file with 30 KB of attributes. The first took the daemon to 302 MiB, and the second was refused by name.
+**Attempts to break it.** An independent review tried 500 PAX headers of 900 KB, and 100,000 hard links to a file with 30 KB of attributes. The first took the daemon to 302 MiB, and the second was refused by name.

@@ -4,7 +4,7 @@
 
 **Ids.** KN-18. Numbers above 2^63, and the number of `/`, are fixed. That old and new processes disagree is open.
 
-**Found by** the authors; the review of 20b9ba7 listed it. An independent tester found that it makes `fakeroot` forget owners.
+**Found by** our own tests; the review of 20b9ba7 listed it. An independent check found that it makes `fakeroot` forget owners.
 
 **How it shows.** Processes from before and after a fork see different device and inode numbers, so `ftok`, `tar -g` and `fakeroot` go wrong. Inherited files had numbers
 above 2^63, which `[ $a -eq $b ]` and SQLite refuse.
@@ -27,5 +27,5 @@ In [test_directories.py](../../sdk/python/tests/bugs/test_directories.py), run b
 
 **Cost.** The stubs look for either bit, so **process state is of version 5, and older saves with processes are refused.** Each overlay has two more layers, which only a lookup in `/` visits.
 
-**Attempts to break it.** An independent tester walked the whole tree before and after 24 forks and pauses, between random changes. No number reached 2^63, a
+**Attempts to break it.** An independent check walked the whole tree before and after 24 forks and pauses, between random changes. No number reached 2^63, a
 listing's always agreed with `stat`'s, and no two files had the same number as doubles. The two first cases, `ftok` and `tar -g`, still fail, as is said above.

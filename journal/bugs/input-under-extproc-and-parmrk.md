@@ -2,7 +2,7 @@
 
 **Status.** Fixed, and its tests pass: [unread-input.md](../unread-input.md). What follows is the record up to then.
 
-**Ids:** GT-4. An independent tester found it. It breaks P2, P5, P9 and P11. It is older than the fix of [GC-6](pasted-text-is-cut.md).
+**Ids:** GT-4. An independent check found it. It breaks P2, P5, P9 and P11. It is older than the fix of [GC-6](pasted-text-is-cut.md).
 
 **How it shows.** A canonical terminal has one of these rare modes. After a snapshot, a park or a pause, with `EXTPROC`, an unread `abc` is read as `abc\0`. With `PARMRK`, two of 5,000 unread returns are not turned into newlines.
 Both happen in the parent too, with no error.

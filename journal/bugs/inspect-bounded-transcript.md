@@ -1,6 +1,6 @@
 # With a bounded transcript, Inspect scores a fault in a long sample
 
-**Ids:** WK-8. An independent tester found it.
+**Ids:** WK-8. An independent check found it.
 
 **How it showed.** With `INSPECT_TRANSCRIPT_BOUNDED=1`, a sample of 300 events met a fault that its solver caught. It had an error, but its score was counted. Without that setting it was not.
 
@@ -12,4 +12,4 @@
 
 **Cost.** It needs an Inspect that has `history`, as the pinned one does. By reading, a score is still missed if later scorers add so many events that its own is evicted.
 
-**Attempts to break it.** An independent tester ran samples of 300 events with two scorers: a caught fault was not scored, and a sample without one was. If the second scorer adds 300 events, the first one's score is still counted, as it was before.
+**Attempts to break it.** An independent check ran samples of 300 events with two scorers: a caught fault was not scored, and a sample without one was. If the second scorer adds 300 events, the first one's score is still counted, as it was before.

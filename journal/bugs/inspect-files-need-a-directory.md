@@ -1,6 +1,6 @@
 # Inspect's file calls need the working directory
 
-**Ids:** WK-4. An independent tester found it.
+**Ids:** WK-4. An independent check found it.
 
 **How it showed.** A model removed its `WORKDIR`. The scorer's `read_file("/answer")` raised a plain `OSError`, and the sample had no score. So it did for a `user` who may not enter that directory.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None known. A relative path in a directory that is gone is still a plain `OSError`.
 
-**Attempts to break it.** An independent tester read and wrote absolute and relative paths, a missing file and a directory, before and after the working directory was removed. All was as said above. Only `/proc/self/cwd` has changed: it now means `/`.
+**Attempts to break it.** An independent check read and wrote absolute and relative paths, a missing file and a directory, before and after the working directory was removed. All was as said above. Only `/proc/self/cwd` has changed: it now means `/`.

@@ -12,4 +12,4 @@
 
 **Cost.** Each evaluation prepares its task again. The build is cached.
 
-**Attempts to break it.** A reviewer who did not write the fix changed, between evaluations in one process, a file's bytes but not its size or time, its mode, the list of files, `.dockerignore` and the Dockerfile, and gave a sample a sandbox of its own over two epochs. Every run saw the change.
+**Attempts to break it.** An independent review changed, between evaluations in one process, a file's bytes but not its size or time, its mode, the list of files, `.dockerignore` and the Dockerfile, and gave a sample a sandbox of its own over two epochs. Every run saw the change.

@@ -15,4 +15,4 @@ A host that finds its name with a silent one waits as long as a janitor would, a
 
 **Cost.** A write of about 1 KiB a second. A host that crashes and comes back at another address waits 6 s, not 3. A class has one more bit.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** No independent check has tried yet.

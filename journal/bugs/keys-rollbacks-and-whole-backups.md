@@ -1,6 +1,6 @@
 # `up` replaced a user's keys, a failed rollback lost its sandbox, and a whole backup goes unnoticed
 
-**Ids:** UO-10. An independent tester found it. All three parts are fixed; the last section says how, and what no fix can see.
+**Ids:** UO-10. An independent check found it. All three parts are fixed; the last section says how, and what no fix can see.
 
 **How it showed.**
 1. `forkyard up --dir D` and `keygen` wrote over the `key.pem`, `cert.pem` and `ca.pem` that were in their directory.
@@ -18,7 +18,7 @@ in [test_operations.py](../../sdk/python/tests/bugs/test_operations.py), failed 
 
 **Cost.** One more read of etcd for each rollback. While the store is away, one whose manifest is not cached waits before its commit, and not only after it.
 
-**Attempts to break it.** An independent tester found that `keygen` and `up` refuse a user's file, `keygen` a dangling link too, and that it finishes a try that was cut short.
+**Attempts to break it.** An independent check found that `keygen` and `up` refuse a user's file, `keygen` a dangling link too, and that it finishes a try that was cut short.
 Of 40 rollbacks beside collections, half of them racing their snapshot's deletion, none was `Corrupt` or left a wrong state. After a restore of etcd, one to a collected snapshot was refused and kept the sandbox's state.
 
 ## The rest

@@ -27,5 +27,5 @@ every copy-up lists the original's extended attributes, which is how it knows. W
 Two more read a whole directory at once: `DiffTrees`, in a janitor (`TestADiffHoldsAPageAtATime`, which failed without the fix), and the removal of a tree by a file call,
 in the daemon. Both now go in pieces. No test measures the second.
 
-**Attempts to break it.** A reviewer who did not write the fix tried four forks of 150 threads that looked names up, missed and half listed in a directory of 60,000 names of 250 bytes (lazyfs's peak was 287 MiB),
+**Attempts to break it.** An independent review tried four forks of 150 threads that looked names up, missed and half listed in a directory of 60,000 names of 250 bytes (lazyfs's peak was 287 MiB),
 and a pause in the middle of a listing. All answers were right. Nobody else tried the sweep.

@@ -1,6 +1,6 @@
 # The last packet of a pipe came back as plain bytes
 
-**Ids.** ST-14. **Found by** the authors' random test.
+**Ids.** ST-14. **Found by** our own random test.
 
 **How it showed.** In the random test of descriptors (seed 504147116). A pipe made with `O_DIRECT` held one packet, and its writer had closed. After a restore a short read no longer discarded the rest.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Three more calls for each pipe that holds up to a page.
 
-**Attempts to break it.** A reviewer who did not write the fix took a lone packet through a snapshot, a fork, a pause and a park. It held.
+**Attempts to break it.** An independent review took a lone packet through a snapshot, a fork, a pause and a park. It held.

@@ -23,6 +23,6 @@ They replace two that asked for the output itself. E2B's protocol has no place f
 **Cost.** `server &` without a redirection takes half a second longer, and two if the server is busy or keeps printing. What it prints meanwhile is in the result.
 `echo x | server &` looks like a filter, and takes up to a minute if the server keeps printing or never reads. A filter that takes longer is still cut short, and `hint` says so.
 
-**Attempts to break it.** A reviewer who did not write the fix broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
+**Attempts to break it.** An independent review broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
 `tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held. In a second try a filter on a named FIFO was cut, which is now fixed, and
 `exec > >(sleep 3; cat)` gave nothing, which is fixed too.

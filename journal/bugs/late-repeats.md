@@ -15,7 +15,7 @@ an earlier resume ended a hold, that of a pause paused again, and that of a roll
 
 **Cost.** Two small keys for each update and snapshot, in the same transaction. One write for a pause or a resume that has nothing to do. Records have `idle_keys`, at 31 bytes for each key.
 
-**Attempts to break it.** A reviewer who did not write the fix tried late repeats of an idle resume and of an idle pause with a hold, which held. The repeat of a resume before the last still ended a hold, which has been fixed since.
+**Attempts to break it.** An independent review tried late repeats of an idle resume and of an idle pause with a hold, which held. The repeat of a resume before the last still ended a hold, which has been fixed since.
 The new write could [fill etcd](full-etcd.md), which is fixed; when etcd is two thirds full such keys are not written.
-An independent tester made 20 each of rollbacks, pauses and resumes on a real cluster, moving between two hosts, and then repeated all 60 keys. None did anything twice.
+An independent check made 20 each of rollbacks, pauses and resumes on a real cluster, moving between two hosts, and then repeated all 60 keys. None did anything twice.
 A sandbox with keys from the build before went through 150 more pauses and resumes. Nothing broke it.

@@ -13,5 +13,5 @@
 
 **Cost.** A capture of a sandbox with a timerfd that is not set takes a thread for each processor for a moment, and waits until the busiest has run it, in place of one millisecond. Not timed.
 
-**Attempts to break it.** An independent tester took 18 periodic timerfds, from 1 ns to 10 ms on three clocks, and 50 that were not set, through a snapshot,
+**Attempts to break it.** An independent check took 18 periodic timerfds, from 1 ns to 10 ms on three clocks, and 50 that were not set, through a snapshot,
 forks, parks and a pause on a loaded machine. The 17 that were checked went on ticking, and none of the 50 fired. They did not force a timer to be late.

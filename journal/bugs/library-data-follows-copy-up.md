@@ -20,6 +20,6 @@ Its cases `new, cut`, `new, cut later` and `grown past its end` each read a byte
 **Cost.** One more call in init for each paged segment at a restore, and a reading of init's mappings at a capture. Such a segment can grow by 1 GiB at most.
 A wake copies the written data of libraries that were installed since the sandbox's last fork or resume, where it used to page it.
 
-**Attempts to break it.** A reviewer who did not write the fix overwrote, cut, removed, renamed, appended to and touched a library that a process and its child had loaded, with and without a restore before, and
+**Attempts to break it.** An independent review overwrote, cut, removed, renamed, appended to and touched a library that a process and its child had loaded, with and without a restore before, and
 then parked, paused and forked. All held.
 Another cut a mapped file after a park, an offload and both, and got the same bytes and `SIGBUS` as when it was left alone.

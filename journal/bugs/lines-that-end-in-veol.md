@@ -2,7 +2,7 @@
 
 **Status.** Fixed, and its tests pass: [unread-input.md](../unread-input.md). What follows is the record up to then.
 
-**Ids:** GT-2. An independent tester found it. It breaks P2, P5, P9 and P11. It is older than the fix of [GC-6](pasted-text-is-cut.md).
+**Ids:** GT-2. An independent check found it. It breaks P2, P5, P9 and P11. It is older than the fix of [GC-6](pasted-text-is-cut.md).
 
 **How it shows.** A canonical terminal has `stty eol ';'`, and 400 unread lines of 10 bytes that end in `;`. After a snapshot, a park or a pause its reader gets 28 ends of file that nobody typed, so `cat` ends early.
 Of 1,100 such lines it gets 8,180 of 11,000 bytes. Both happen in the parent too, with no error. With 300 lines all is right. `ICRNL` off, with `VEOL` set to a return, gives the false ends of file too.

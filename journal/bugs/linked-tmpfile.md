@@ -15,5 +15,5 @@ that a restore opens again lacks the flag, by which the next capture knew that t
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried files that were linked and then mapped, renamed or unlinked, opened
+**Attempts to break it.** An independent review tried files that were linked and then mapped, renamed or unlinked, opened
 with `O_APPEND`, and linked into another directory with the first one removed. All held.

@@ -1,6 +1,6 @@
 # A directory changed its order
 
-**Ids.** KN-29. **Found by** the authors; the review of 20b9ba7 listed it.
+**Ids.** KN-29. **Found by** our own tests; the review of 20b9ba7 listed it.
 
 **How it showed.** `os.listdir`, `find` and `tar` gave another order after a fork or a resume than before it.
 
@@ -10,7 +10,7 @@
 replaces the ranks that only half-read directories got, and answers the three objections of [refused-pauses.md](../refused-pauses.md):
 - Ranks come from the top bits of ext4's hashes, with gaps. So a new name moves few others, and the pages of a large directory mostly stay the same.
 - A ranked directory of up to 8,192 names is listed with its attributes, and read-ahead follows misses in either order. In a larger one any four misses after a listing start it, and
-  the daemon looks the files up by name. At first nothing did, and an independent tester measured 18 to 22 s for a cold `tar` of 30,000 files (BP-7).
+  the daemon looks the files up by name. At first nothing did, and an independent check measured 18 to 22 s for a cold `tar` of 30,000 files (BP-7).
 - `/` and `/usr` are cut into layers, which an overlay lists one after another. A fourth, the lowest, has all their names in order, as empty files that the
   others cover. So such trees stay cut.
 
@@ -32,8 +32,8 @@ Medians in ms of three alternating runs, on four cores of a loaded machine, with
 | `git status` of 2,000 files in a fork | 20, 19, 14 | 18, 23, 21 |
 | The same on a tree of its own | 33, 32, 27 | 37, 41, 29 |
 
-**Attempts to break it.** An independent tester reran the first case, and compared the order of every directory across 24 forks and pauses of three sandboxes,
+**Attempts to break it.** An independent check reran the first case, and compared the order of every directory across 24 forks and pauses of three sandboxes,
 between random renames, links, removals and new names, in `/` and `/usr` too, with over 256 names in each and with a directory that grew past 8,192. All held,
 as did five half-read listings and `diff`. The loss of read-ahead was large until it was mended (BP-7): in a fork with an empty cache, on a loaded machine, `tar` of 9,000 small
 files took 5.3 and 5.9 s against 0.4 and 0.3, and of 30,000 took 21.5 and 18.3 s against 1.1. With 8,000 it took under a second.
-After the fix, another tester's one run on a busy machine took 0.5, 2.0 and 3.8 s for 8,000, 9,000 and 30,000 files.
+After the fix, another check's one run on a busy machine took 0.5, 2.0 and 3.8 s for 8,000, 9,000 and 30,000 files.

@@ -25,6 +25,6 @@ fail, in [test_kernel_state.py](../../sdk/python/tests/bugs/test_kernel_state.py
 
 **Cost.** Two more file systems for each jail, and one more FUSE lookup for each start. `/proc/mounts` shows `/sys` as an overlay.
 
-**Attempts to break it.** A reviewer who did not write the fix locked 18 paths of `/dev`, `/proc`, `/sys` and `/etc`, and namespace files,
+**Attempts to break it.** An independent review locked 18 paths of `/dev`, `/proc`, `/sys` and `/etc`, and namespace files,
 which held. A lock on an eventfd broke it: the snapshot was acknowledged, and its fork was `Refused` while the parent lived. That led to the
 refusal by name.

@@ -16,4 +16,4 @@ The second also runs with the machine's list of locks hidden, as `a lock that th
 
 **Cost.** One `stat` for each POSIX lock. Two batches of calls in each process that has locked a mapped file in memory.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: waiters for POSIX locks and `flock` on a mapped memfd, which held. Nobody has tried the other two.
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: waiters for POSIX locks and `flock` on a mapped memfd, which held. Nobody has tried the other two.

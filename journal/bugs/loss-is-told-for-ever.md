@@ -2,7 +2,7 @@
 
 **Status.** Fixed: a handle notes by itself that a connection has failed for a loss, so later ones work, and the next call still raises it. What follows is how it stood before.
 
-**Ids:** GK-6. An independent tester found it. It is fixed for `commands`, and **open** for `forward`.
+**Ids:** GK-6. An independent check found it. It is fixed for `commands`, and **open** for `forward`.
 
 **How it shows.** A host was killed, and its sandboxes were resumed by their labels. A handle that had not heard of the loss raised `SandboxLost` at every call of `commands`, and every connection through `forward` failed with it. It should do so once.
 
@@ -17,4 +17,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** Another independent tester only read it, and found nothing.
+**Attempts to break it.** Another independent check only read it, and found nothing.

@@ -12,5 +12,5 @@
 
 **Cost.** A goroutine for each such call in a restored sandbox. A flood can still keep one core of the daemon busy.
 
-**Attempts to break it.** A reviewer who did not write the fix ran two restored sandboxes, each with 200 threads and 30,000 mappings, that repeated `MADV_FREE`, `MADV_WIPEONFORK`, `mremap`, or `sysinfo` and `sched_getaffinity`. A neighbour's three commands, which make such calls, took 1 s at most together.
+**Attempts to break it.** An independent review ran two restored sandboxes, each with 200 threads and 30,000 mappings, that repeated `MADV_FREE`, `MADV_WIPEONFORK`, `mremap`, or `sysinfo` and `sched_getaffinity`. A neighbour's three commands, which make such calls, took 1 s at most together.
 The flood's own pause can fail with the wrong error, which is [CHK-18](flood-earns-unavailable.md).

@@ -14,5 +14,5 @@ mode, for as long as any mapping has the range.
 
 **Cost.** A copy-up reads the smaps of each process that has the file mapped shared.
 
-**Attempts to break it.** A reviewer who did not write the fix mapped one inherited file read-only, unmapped it, and mapped it for writing,
+**Attempts to break it.** An independent review mapped one inherited file read-only, unmapped it, and mapped it for writing,
 reading and privately through two descriptors; and sealed memfds. It held through forks, a park and two pauses.

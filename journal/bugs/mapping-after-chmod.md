@@ -4,7 +4,7 @@
 
 **Ids.** KN-16, and the second half of DSK-10. It is open for a descriptor in flight, under a debugger, and after thousands of other changes.
 
-**Found by** the authors; the review of 20b9ba7 listed it.
+**Found by** our own tests; the review of 20b9ba7 listed it.
 
 **How it showed.** In a fork, a program mapped an inherited file, and another changed its mode or name and then rewrote it. The mapping showed the old
 bytes. For an empty file it gave `SIGBUS`.
@@ -28,7 +28,7 @@ Expected to fail there, run by `make known`: `test_a_mapping_shows_a_write_in_ra
 **Cost.** A `stat` or an `open` of a watched file takes a round trip to lazyfs or two, in every sandbox of the host that has that file. On a machine
 at a load of 350, `os.stat` took 61 to 104 us against 4 to 6, and opening and reading a small file 290 to 760 us against 16 to 23.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 144 combinations of a change (mode, owner, times, attribute, rename, link, rename
+**Attempts to break it.** An independent review ran 144 combinations of a change (mode, owner, times, attribute, rename, link, rename
 of the directory) before or after the mapping, a kind of write, and one name or two, in a fork and with a park or a pause between. All showed the new
 bytes.
 

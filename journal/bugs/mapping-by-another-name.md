@@ -13,6 +13,6 @@ bytes.
 
 **Cost.** A capture looks each open file up once more if a file with several names is open for writing.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 144 combinations of a change (mode, owner, times, attribute, rename, link, rename
+**Attempts to break it.** An independent review ran 144 combinations of a change (mode, owner, times, attribute, rename, link, rename
 of the directory) before or after the mapping, a kind of write, and one name or two, in a fork and with a park or a pause between. All showed the new
 bytes.

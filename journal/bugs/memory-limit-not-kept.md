@@ -1,6 +1,6 @@
 # The memory limit was not always kept
 
-**Ids.** KN-20, HO-17, BZ-3. **Found by** the review of 20b9ba7, and BZ-3 by an independent tester.
+**Ids.** KN-20, HO-17, BZ-3. **Found by** the review of 20b9ba7, and BZ-3 by an independent check.
 
 **How it showed.** Under a debugger a fork held 180 MiB with a limit of 128. And 400 MiB of page tables that replaced the pager's copies between two looks were never counted.
 
@@ -17,10 +17,10 @@ That time is now read as the count ends. With the limiter held at that point by 
 
 **Cost.** A pool of workers whose copies pass its limit is stopped for a count every two seconds, for at most a fifth of its time.
 
-**Attempts to break it.** A reviewer who did not write the fix held 180 MiB absent and took 120 more under a limit of 256: plainly, through a memfd, and with one or two processes traced. It was always killed within 6 s.
+**Attempts to break it.** An independent review held 180 MiB absent and took 120 more under a limit of 256: plainly, through a memfd, and with one or two processes traced. It was always killed within 6 s.
 
 ## The CPU time was read after the thaw (BZ-3)
-**Who found it.** An independent tester, by reading the change above.
+**Who found it.** An independent check, by reading the change above.
 
 **How it showed.** A limiter that was held up between the thaw and its reading took what grew meanwhile for counted. An idle sandbox then stayed over its limit until it ran again.
 
@@ -30,4 +30,4 @@ That time is now read as the count ends. With the limiter held at that point by 
 
 **Cost.** The thaw's own CPU time, about 12 µs a thread, now counts towards the next count. So an idle sandbox of over 800 threads whose estimate is above its limit is counted every two seconds, as a busy one is.
 
-**Attempts to break it.** An independent tester grew a forked and a parked program past its limit, at once and in steps, and then let it idle. It was killed each time, and one within its limit, with three children and 900 idle threads, was not. The limiter was not held up at the thaw, so the race itself was only read.
+**Attempts to break it.** An independent check grew a forked and a parked program past its limit, at once and in steps, and then let it idle. It was killed each time, and one within its limit, with three children and 900 idle threads, was not. The limiter was not held up at the thaw, so the race itself was only read.

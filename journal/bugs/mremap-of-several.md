@@ -14,7 +14,7 @@
 
 **Cost.** The next capture reads the moved pages again.
 
-**Attempts to break it.** A reviewer who did not write the fix moved 16 ranges that mix a private file, shared memory, sparse and full anonymous memory and two protections. After a snapshot all moved. After a pause or a park 14 failed, as described, and
+**Attempts to break it.** An independent review moved 16 ranges that mix a private file, shared memory, sparse and full anonymous memory and two protections. After a snapshot all moved. After a pause or a park 14 failed, as described, and
 moved nothing. No page was wrong after a further pause. `TestRandomMemory` makes this call too.
 
 **Expected to fail,** under `make known`: `test_restored_memory_of_two_protections_can_be_moved_at_once` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).

@@ -2,7 +2,7 @@
 
 **Status.** What is left has no cure: [state-the-kernel-hides.md](../state-the-kernel-hides.md). What follows is the record up to then.
 
-**Ids.** CHK-13. The first of the three is open. **Found by** the authors' random test.
+**Ids.** CHK-13. The first of the three is open. **Found by** our own random test.
 
 **How it showed.** In the random test of descriptors (seeds 467093883, 467093884 and 467093888). After a fork:
 - `SO_PEERCRED` of a Unix connection that waited to be accepted names the process that now holds its client's socket, if the one that connected has exited.
@@ -20,5 +20,5 @@ Expected to fail, in [test_twins.py](../../sdk/python/tests/bugs/test_twins.py):
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the random test with these comparisons put back. In 2 of 8 long seeds, half of a datagram pair that had been disconnected lost its credentials.
+**Attempts to break it.** An independent review ran the random test with these comparisons put back. In 2 of 8 long seeds, half of a datagram pair that had been disconnected lost its credentials.
 It is now made as a pair and disconnected (`keeps_the_credentials_of_a_pair_that_has_parted`, which failed without that).

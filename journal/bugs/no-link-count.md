@@ -15,4 +15,4 @@ the wrong count. `TestACopyWithoutALinkCountHasThatOfItsOriginal` covers the res
 
 **Cost.** Each new file takes 256 bytes more of the host's disk and page cache.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and found nothing. They ran nothing against it.
+**Attempts to break it.** An independent review read it, and found nothing. They ran nothing against it.

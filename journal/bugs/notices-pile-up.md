@@ -14,4 +14,4 @@ The bound on threads and the panic have no test.
 
 **Cost.** A lock and a map entry for each notice that has a goroutine.
 
-**Attempts to break it.** A reviewer who did not write the fix had two restored sandboxes flood `MADV_FREE`, `mremap` or `sysinfo` from 200 threads that got signals, and from children of 50 threads that exited in mid-call, for 6 s each. The daemon had at most 890 goroutines and 44 threads.
+**Attempts to break it.** An independent review had two restored sandboxes flood `MADV_FREE`, `mremap` or `sysinfo` from 200 threads that got signals, and from children of 50 threads that exited in mid-call, for 6 s each. The daemon had at most 890 goroutines and 44 threads.

@@ -22,7 +22,7 @@ still has eight heaps that could all be deltas, of which a quarter must go to di
 **Cost.** Only a park frees memory that workers share. An offload reads pagemap once more. Workers whose copies do not fit the host read from its disk again and again, and that time is not
 reported as lost.
 
-**Attempts to break it.** A reviewer who did not write the fix forked 12 readers after an offload, on a host of 1 GiB, and lost the sandbox. Dropping the copies came of that.
+**Attempts to break it.** An independent review forked 12 readers after an offload, on a host of 1 GiB, and lost the sandbox. Dropping the copies came of that.
 Another offloaded 14 kinds of pool, which all held, and found by reading that the changed test is as strict.
 
 **Still open.** That lost time. On a host of 1 GiB, 12 workers that were forked after an offload each read 100 MiB 200 times. Left alone that took 0.4 s; offloaded, it ended as `CommandTimeout` after 60 s, on a loaded machine.

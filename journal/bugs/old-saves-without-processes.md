@@ -1,6 +1,6 @@
 # After an upgrade, saves and images with no processes were refused
 
-**Ids:** TO-9. An independent tester found it.
+**Ids:** TO-9. An independent check found it.
 
 **How it showed.** Every built image and idle snapshot of 20b9ba7 was `Incompatible`. Building again gave the same dead image, from the cache.
 
@@ -12,5 +12,5 @@
 
 **Cost.** A template's start command runs again after each upgrade.
 
-**Attempts to break it.** An independent tester reran the first script from state version 4, which passes. A paused sandbox and a snapshot of that version, with links, a FIFO, files in `/dev/shm` and all three kinds of System V object, were as the older build showed them.
+**Attempts to break it.** An independent check reran the first script from state version 4, which passes. A paused sandbox and a snapshot of that version, with links, a FIFO, files in `/dev/shm` and all three kinds of System V object, were as the older build showed them.
 One with a process was refused by name, and went on with `or_files_only`. Nothing broke it; version 3 was not tried.

@@ -16,7 +16,7 @@ Four options stay the listener's, since they decide who can connect or cannot be
 
 **Cost.** About 130 more calls in a capture for each connection that waits. `TCPSocket.Pending` has a new field.
 
-**Attempts to break it.** An independent tester had four connections wait with 100 to 300 kB unread, while their listeners' buffers were made smaller and
+**Attempts to break it.** An independent check had four connections wait with 100 to 300 kB unread, while their listeners' buffers were made smaller and
 larger, through a snapshot, forks, parks and a pause. Sizes, locks and data held. The filter was only read.
 
 **Expected to fail,** under `make known`: `test_a_waiting_connection_does_not_take_its_listeners_later_reuseport` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).

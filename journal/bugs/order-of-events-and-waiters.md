@@ -2,7 +2,7 @@
 
 **Status.** What is left has no cure: [state-the-kernel-hides.md](../state-the-kernel-hides.md). What follows is the record up to then.
 
-**Ids:** GC-2. An independent tester found it. It breaks P9 and P14.
+**Ids:** GC-2. An independent check found it. It breaks P9 and P14.
 
 **How it shows.** Twelve sockets of an `asyncio` loop each get a byte while the loop is busy. Left alone, it handles them in the order in which they came. After a fork or a park it handles them in another, which differs from one restore to the next.
 Threads that wait for a lock or a semaphore, and processes that wait for `flock`, also get their turns in another order. For threads that was seen after a mere snapshot, in the parent.

@@ -14,6 +14,6 @@ A child that still waits for a lease or a FIFO after three seconds is killed bef
 
 **Cost.** A held sandbox runs for up to two seconds after a kill. A program whose lease is not given up within three seconds cannot be started, where Linux would wait for 45.
 
-**Attempts to break it.** A reviewer who did not write the fix tried `SIGSTOP`, a main thread that has exited, a tracer with `PTRACE_O_TRACEEXIT` and a chain of forks in new groups. Each gave `CommandTimeout`.
+**Attempts to break it.** An independent review tried `SIGSTOP`, a main thread that has exited, a tracer with `PTRACE_O_TRACEEXIT` and a chain of forks in new groups. Each gave `CommandTimeout`.
 Another tried four commands with timeouts in a sandbox that was held for storage: a pipeline, one that ignores `SIGTERM`, one with a child in a new session, and the writer. Each gave `CommandTimeout` on time,
 and a `kill` of a fifth was reported at once.

@@ -13,5 +13,5 @@ The first 20 ms of a wait are free, so that a flood earns no time from a caller 
 
 **Cost.** A command that is over 1 MiB ahead of its caller is slowed to 32 MiB/s. If another gateway resumed the sandbox, a command that writes over 32 MiB before it is found again is interrupted.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 438 commands of 10 to 400,000 lines, by `exec` and by `start` and `wait`, under random parks, pauses and snapshots. Every byte was right. No gateway was hung.
+**Attempts to break it.** An independent review ran 438 commands of 10 to 400,000 lines, by `exec` and by `start` and `wait`, under random parks, pauses and snapshots. Every byte was right. No gateway was hung.
 Under load our own test hung once: of two callers at one offset, the live one could be left behind and the stuck one waited for (`OnlyAStuckCallerIsLeftBehind`).

@@ -16,5 +16,5 @@ nobody had followed keeps 8 MiB and not 1. Beyond that it gives its tail and its
 **Cost.** A pause stores recent output, up to the size of the host's pool for each sandbox; what does not fit is lost, as a fault. `Started` has offsets and `cut`, and `AttachRequest` has `cut`.
 The saved table has new fields, and older saves are still read.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 438 commands of 10 to 400,000 lines, by `exec` and by `start` and `wait`, under random parks, pauses and snapshots. Every byte was right. No gateway was hung.
-The same reviewer found the changed `KeyRunsOnce` as strict. Another saw that sent output could make a pause fail for memory; it is now left out instead (`SentOutputRefusesNoPause`).
+**Attempts to break it.** An independent review ran 438 commands of 10 to 400,000 lines, by `exec` and by `start` and `wait`, under random parks, pauses and snapshots. Every byte was right. No gateway was hung.
+The same review found the changed `KeyRunsOnce` as strict. Another saw that sent output could make a pause fail for memory; it is now left out instead (`SentOutputRefusesNoPause`).

@@ -15,7 +15,7 @@ The case that first showed the bug passes. For bodies there are `CallsThatWaitKe
 
 **Cost.** An eighth of the daemon's heap, and up to 64 times that on its disk. On a host with much output a retry finds less of what was sent. A large call that has had to wait may be sent to its host twice, and loses its place in the queue.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 288 commands with 3 MiB of input each on a host of 1 GiB. All were right, but the daemon reached 707 MB, as each call kept its request's input. It now lets go of that once the command has started.
+**Attempts to break it.** An independent review ran 288 commands with 3 MiB of input each on a host of 1 GiB. All were right, but the daemon reached 707 MB, as each call kept its request's input. It now lets go of that once the command has started.
 Then 1,384 writes and commands with up to 3 MiB, under random parks and pauses, were all right and ran once. Whether any body was dropped in that run was not checked.
 
 **What was still unbounded.** That test failed once, at 523 MiB for its 500. Nine runs then gave 0 to 328 MiB, the least when the machine was busiest. Two things grew with the speed at which calls came:

@@ -2,7 +2,7 @@
 
 **Status.** Inspect is [refused by default](../e2b-refusals.md), and a pause that holds up a rollout of verifiers ends it. What follows is how it stood before.
 
-**Ids:** UK-14. An independent tester found it. It is open, and is to verifiers what [CL-13](harbor-through-e2b.md) is to Harbor. It holds for Inspect's `time_limit` too.
+**Ids:** UK-14. An independent check found it. It is open, and is to verifiers what [CL-13](harbor-through-e2b.md) is to Harbor. It holds for Inspect's `time_limit` too.
 
 **How it shows.** A rollout had 8 s, and a command of 3 s was held for 9. verifiers gave up the call, and scored 0 with no error. Inspect scored a sample as incorrect that was paused for 8 of its 10 s.
 

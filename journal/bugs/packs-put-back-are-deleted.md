@@ -1,6 +1,6 @@
 # The janitor deletes packs that an operator has put back
 
-**Ids:** GO-1. An independent tester found it.
+**Ids:** GO-1. An independent check found it.
 
 **How it showed.** A store had over 8,000 packs. A snapshot was deleted and collected, and etcd was restored from a backup that had it, under running roles. `fsck` named the missing packs, and said to restore them from a backup.
 They were put back, and `fsck` was clean. Within a minute the janitor deleted them again, and a fork of the snapshot was `Corrupt`.
@@ -15,4 +15,4 @@ By reading, turns that fail forget nothing, so this also holds all the while tha
 
 **Cost.** A pack whose deletion the store acknowledged but did not make stays for one more collection.
 
-**Attempts to break it.** An independent tester restored etcd in the middle of a sweep, put the packs back, and ran `fsck` and `gc`. Nothing was lost.
+**Attempts to break it.** An independent check restored etcd in the middle of a sweep, put the packs back, and ran `fsck` and `gc`. Nothing was lost.

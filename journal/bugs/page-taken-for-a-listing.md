@@ -1,6 +1,6 @@
 # `fsck` took a proxy's page for an empty listing
 
-**Ids:** UO-8. An independent tester found it. It is a sibling of [RS-6](bad-replies.md).
+**Ids:** UO-8. An independent check found it. It is a sibling of [RS-6](bad-replies.md).
 
 **How it showed.** One endpoint of two answered with a web page and the status 200. `fsck` at once reported every snapshot as missing.
 
@@ -13,5 +13,5 @@ The S3 store also fails a try whose reply does not begin as a listing, and so as
 
 **Cost.** Those reads, only when something is missing. While an endpoint is down, `fsck` gives no report if a pack is missing (XO-2, below).
 
-**Attempts to break it.** An independent tester ran both checks against Ceph with two gateways. The store's conformance tests passed, listings of 0, 1, 1,000 and 2,100 objects were whole, and 167 quick runs of `fsck` beside saves and collections found nothing amiss.
+**Attempts to break it.** An independent check ran both checks against Ceph with two gateways. The store's conformance tests passed, listings of 0, 1, 1,000 and 2,100 objects were whole, and 167 quick runs of `fsck` beside saves and collections found nothing amiss.
 **A further cost (XO-2):** while one endpoint is down and a pack is truly missing, `fsck` ends as `Unavailable` with no report. 4cffd5c gave one.

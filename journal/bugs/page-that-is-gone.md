@@ -14,4 +14,4 @@ So did an offload, in the second case.
 
 **Cost.** One more scan, of such pages only.
 
-**Attempts to break it.** A reviewer who did not write the fix cut a written mapping that a child shared to an eighth and grew it again, across forks, pauses, parks and offloads. It held.
+**Attempts to break it.** An independent review cut a written mapping that a child shared to an eighth and grew it again, across forks, pauses, parks and offloads. It held.

@@ -13,4 +13,4 @@ together, and a park frees the tables. Ending the largest as `OutOfMemory` would
 
 **Cost.** A host's sandboxes have that much less room: about 4 KiB for each 2 MiB of paged memory that they touch.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** No independent check has tried.

@@ -13,5 +13,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 632 races of a wake, a batch resume and a destroy of a parked sandbox with 54 threads.
+**Attempts to break it.** An independent review tried 632 races of a wake, a batch resume and a destroy of a parked sandbox with 54 threads.
 Nothing panicked, and every jail was freed.

@@ -17,6 +17,6 @@ wakes within 4 s while a call waits for it.
 **Cost.** A command that sleeps for long is woken every 4 s if the host keeps parking it. Up to 4 s that a command loses to an unknown timer count against its
 timeout. A sandbox whose loopback connection is full is never parked as idle. The policy does not prefer sandboxes without connections.
 
-**Attempts to break it.** A reviewer who did not write the fix tried `TCP_CORK`, `SO_SNDTIMEO`, `accept` with `SO_RCVTIMEO`, a lingering `close`, `TCP_DEFER_ACCEPT`, `VTIME` with
+**Attempts to break it.** An independent review tried `TCP_CORK`, `SO_SNDTIMEO`, `accept` with `SO_RCVTIMEO`, a lingering `close`, `TCP_DEFER_ACCEPT`, `VTIME` with
 `readv` and `semtimedop`, in commands and background jobs. Those held. **One did not:** a loopback connection with a full window and `TCP_USER_TIMEOUT` times out in 4 s, and after a park had not in 20.
 That sandbox does wake: it is [another bug](backlog-crosses-at-a-restore.md), which has been fixed since.

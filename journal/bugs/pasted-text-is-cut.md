@@ -2,7 +2,7 @@
 
 **Status.** GT-1 to GT-4 are fixed too: [unread-input.md](../unread-input.md). What follows is the record up to then.
 
-**Ids:** GC-6. An independent tester found it. It breaks P2, P5, P9 and P11.
+**Ids:** GC-6. An independent check found it. It breaks P2, P5, P9 and P11.
 
 **How it showed.** A caller types 1,100 lines, 11,000 bytes in all, into a terminal whose program is busy. Each ends in `\r`, as the Enter key does. Left alone, the program later reads them all.
 After a snapshot, a park or a pause it reads about 8,180 bytes. The rest is gone, in the parent too, with no error. If the writer is still going, a piece is missing from the middle.
@@ -17,4 +17,4 @@ The kernel drops what a line has beyond 4,095 bytes.
 
 **Cost.** One more ioctl for a terminal in canonical mode. It brought GT-1, which is far rarer.
 
-**Attempts to break it.** Another independent tester compared 1,620 random terminals with twins that were left alone, and pasted 146,000 bytes through about 50 captures. They found GT-1, and three older bugs, GT-2 to GT-4. Those are open.
+**Attempts to break it.** Another independent check compared 1,620 random terminals with twins that were left alone, and pasted 146,000 bytes through about 50 captures. They found GT-1, and three older bugs, GT-2 to GT-4. Those are open.

@@ -15,4 +15,4 @@ The two in [slow_but_moving_test.go](../../internal/sandbox/slow_but_moving_test
 
 **Cost.** A large sandbox on a slow disk keeps its place among the host's pauses for as long as it needs.
 
-**Attempts to break it.** A reviewer who did not write the fix paused, parked and snapshotted a sandbox during a first write that a stuttering lazyfs drew out to 25 s. All three waited and succeeded. Nothing as long as the limit of two minutes was tried.
+**Attempts to break it.** An independent review paused, parked and snapshotted a sandbox during a first write that a stuttering lazyfs drew out to 25 s. All three waited and succeeded. Nothing as long as the limit of two minutes was tried.

@@ -1,6 +1,6 @@
 # A pause and a resume hid a loss that somebody else had recovered
 
-**Ids:** UO-2. An independent tester found it.
+**Ids:** UO-2. An independent check found it.
 
 **How it showed.** A host died between a rollout's calls, and an operator resumed its sandboxes. The trainer then paused and resumed one. No call raised anything, and it read an earlier state.
 
@@ -12,11 +12,11 @@
 
 **Cost.** None on the server. A handle learns only from pauses of its own client, and in Go only from those that list it. After any other, its `resume` accepts a loss, as that is what a resume is for.
 
-**Attempts to break it.** An independent tester got no false loss in Python from holds, parks, moves, a new handle or a handle's own rollback. Another client's rollback was raised once, even after three pauses and resumes.
+**Attempts to break it.** An independent check got no false loss in Python from holds, parks, moves, a new handle or a handle's own rollback. Another client's rollback was raised once, even after three pauses and resumes.
 **One thing broke it (XO-4):** in Go, two pauses and resumes with no other call between them still hide that rollback, as at 4cffd5c.
 
 **XO-4 is fixed.** The first `Resume` counted as having told of the loss. Now only a call that has failed does, a rollback and a dial included. So it is after a restore of etcd too.
 `TestAPauseAndAResumeHideNoLoss` now makes two rounds, and failed before. A caller that makes only raw calls with `Target` needs a new handle after such a loss.
 
-**Attempts to break it (XO-4).** An independent tester ran XO-4's case again, and then one and three rounds before a command, a write, a download, a snapshot, a rollback and a dial. Each failed once, and worked after a `Resume`. **Raw calls fail however often the caller resumes (YC-4),** where at 9cf7d7a the second `Resume` cured them.
-The same tester checked the changed test: it is as strict, and fails both without this fix and without UO-2's.
+**Attempts to break it (XO-4).** An independent check ran XO-4's case again, and then one and three rounds before a command, a write, a download, a snapshot, a rollback and a dial. Each failed once, and worked after a `Resume`. **Raw calls fail however often the caller resumes (YC-4),** where at 9cf7d7a the second `Resume` cured them.
+The same check read the changed test: it is as strict, and fails both without this fix and without UO-2's.

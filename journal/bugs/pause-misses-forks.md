@@ -24,4 +24,4 @@
 The batch keeps a key in etcd, which gateways read four times a second, and which lapses 5 s after its gateway has died. A fork with those labels waits before it reserves
 room, and goes on when the batch has ended. Success still rests on an empty listing alone. `TestAPauseByLabelEndsAlthoughForksKeepComing` makes a fork before every listing.
 
-**Attempts to break it.** A reviewer who did not write the fix made 8 forks during a pause of 25 sandboxes, three times. All were paused and reported.
+**Attempts to break it.** An independent review made 8 forks during a pause of 25 sandboxes, three times. All were paused and reported.

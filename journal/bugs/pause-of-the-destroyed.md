@@ -14,4 +14,4 @@ the SDKs, which repeat the undecided part of such a batch by id.
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried three rounds of pause and resume by label over 24 sandboxes while half were destroyed. It held.
+**Attempts to break it.** An independent review tried three rounds of pause and resume by label over 24 sandboxes while half were destroyed. It held.

@@ -23,7 +23,7 @@ pauses 1,100 MiB on a host of 1 GiB, and was `Refused` without the second.
 **Cost.** None while the disk has room. On a full one a sandbox's changes are written to the store twice, once uncompressed, and read back a chunk at a time. The
 first copy takes room there until the next collection. No format has changed.
 
-**Attempts to break it.** A reviewer who did not write the first fix read it, and found nothing. They ran nothing against it.
-An independent tester paused four sandboxes at once on a full disk, each with 140 MiB of memory and 2,300 files, so that 756 MiB were spilled; then three, with
+**Attempts to break it.** An independent review read it, and found nothing. They ran nothing against it.
+An independent check paused four sandboxes at once on a full disk, each with 140 MiB of memory and 2,300 files, so that 756 MiB were spilled; then three, with
 78 collections running meanwhile. Every pause succeeded, the spilled packs were collected, `fsck` found nothing, and memory and files came back the same from an
 empty cache. A store that fails during a spill was not tried, and the scene of `make promises` was not run again.

@@ -12,4 +12,4 @@
 
 **Cost.** A restore runs one more batch for each pipe.
 
-**Attempts to break it.** A reviewer who did not write the fix made 1,500 pipes as `nobody`, and asked for 1 MiB in 40 of them. It held.
+**Attempts to break it.** An independent review made 1,500 pipes as `nobody`, and asked for 1 MiB in 40 of them. It held.

@@ -17,5 +17,5 @@ may fail. Processes are made undumpable again before they get their own setting.
 
 **Cost.** `State` has a new field; older saves read as before. A restore with a file in `/proc` runs two more batches in each process.
 
-**Attempts to break it.** A reviewer who did not write the fix held every file of `/proc/PID` open, for a zombie, a reaped process, an ended
+**Attempts to break it.** An independent review held every file of `/proc/PID` open, for a zombie, a reaped process, an ended
 thread and a live one. All were restored; the contents were not compared.

@@ -24,7 +24,7 @@ Expected to fail, under `make known`: `test_a_core_file_has_restored_memory` and
 
 **Cost.** The filter now runs for each `lseek` and `pread`, where the kernel had cached its verdict. Not timed.
 
-**Attempts to break it.** A reviewer who did not write the fix read and wrote `/proc/self/mem`, and `thread-self/mem` in a forked child, which held. But the first form reported offsets from 512 GiB,
-and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`. The reviewer's cases then held.
+**Attempts to break it.** An independent review read and wrote `/proc/self/mem`, and `thread-self/mem` in a forked child, which held. But the first form reported offsets from 512 GiB,
+and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`. The review's cases then held.
 
 **Also expected to fail,** under `make known`: `test_a_restored_page_that_is_discarded_can_be_read_through_proc` in [test_clocks_and_proc_mem.py](../../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).

@@ -17,4 +17,4 @@ while one is away or refuses our key, it is an outage.
 wait for a silent one; `TestAProbeNeedsOnlyOneSoundEndpoint` keeps that from coming back. While an endpoint is down, a chunk that is
 truly lost ends its sandbox as an outage does, after three minutes.
 
-**Attempts to break it.** A reviewer who did not write the fix tried an empty 404 and one in HTML, which held. With a single endpoint, a proxy's `<Error>` with no code, a plain 403 and a plain 416 fail the call at once, but not as missing.
+**Attempts to break it.** An independent review tried an empty 404 and one in HTML, which held. With a single endpoint, a proxy's `<Error>` with no code, a plain 403 and a plain 416 fail the call at once, but not as missing.

@@ -1,6 +1,6 @@
 # E2B's port proxy drops parameters of a query
 
-**Ids:** GK-5. An independent tester found it. It is fixed.
+**Ids:** GK-5. An independent check found it. It is fixed.
 
 **How it showed.** `/run?z=1&cmd=ls;pwd&a=2` reached the sandbox's server as `/run?a=2&z=1`, with no error. So it was with `like=100%`. The headers `X-API-Key`, `X-Access-Token` and `X-Forwarded-For` were dropped too, though their values were the program's and not ours.
 
@@ -15,4 +15,4 @@
 
 **Cost.** A key that this gateway does not know, such as one that was retired, now reaches the sandbox if a caller sends it to a port. E2B's SDKs send none there.
 
-**Attempts to break it.** Another independent tester saw odd queries arrive whole. But a key now reached the port if its header had other words too (GL-6). Each word is now looked at, which `TestOnlyOurSecretsAreKeptFromAPort` covers. By reading, one that is quoted, encoded or behind a semicolon still passes.
+**Attempts to break it.** Another independent check saw odd queries arrive whole. But a key now reached the port if its header had other words too (GL-6). Each word is now looked at, which `TestOnlyOurSecretsAreKeptFromAPort` covers. By reading, one that is quoted, encoded or behind a semicolon still passes.

@@ -13,5 +13,5 @@
 
 **Cost.** A queued fork asks again every 15 s, and a later one can pass it at that moment.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a queued fork of three groups, against a fake host with room for one group, whose reservations lapse and are
+**Attempts to break it.** An independent review tried a queued fork of three groups, against a fake host with room for one group, whose reservations lapse and are
 granted again. It held: the fork was refused when its time was up.

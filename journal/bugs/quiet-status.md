@@ -1,6 +1,6 @@
 # Status left two things out, and an import had one try
 
-**Ids:** TO-15. An independent tester found it.
+**Ids:** TO-15. An independent check found it.
 
 **How it showed.** `forkyard status` named no problem while collection had stopped after a restore of etcd, or at `--capacity`. An import failed if a gateway or a host was restarted meanwhile.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more read of etcd for a status.
 
-**Attempts to break it.** An independent tester reran the first script, which passes, and killed the gateway during imports of a file by the SDK and by the command line. Both images had as many files as the original. The report of a full store was only read.
+**Attempts to break it.** An independent check reran the first script, which passes, and killed the gateway during imports of a file by the SDK and by the command line. Both images had as many files as the original. The report of a full store was only read.

@@ -2,7 +2,7 @@
 
 **Status.** Some forms are fixed or refused by name ([unread-input.md](../unread-input.md)), and the rest have no cure ([state-the-kernel-hides.md](../state-the-kernel-hides.md)). What follows is the record up to then.
 
-**Ids:** GC-5. An independent tester found it. It breaks P9.
+**Ids:** GC-5. An independent check found it. It breaks P9.
 
 **How it shows.** Each of these differed after a fork, and the last two in the parent too.
 

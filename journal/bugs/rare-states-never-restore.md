@@ -17,9 +17,9 @@ again with its mark.
 
 **Cost.** `Packet` has a new field.
 
-**Attempts to break it.** A reviewer who did not write the fix tried variants of all six through forks and parks, and every one was
+**Attempts to break it.** An independent review tried variants of all six through forks and parks, and every one was
 restored. Two differed afterwards. A connection that was not yet accepted lost the abstract name of its closed client, if a
 live client had that name too; clients are now bound last. And terminals that had hung up no longer counted towards the 128; each now keeps its number.
-`keeps_the_name_of_a_closed_client_that_waits` and `keeps_the_numbers_of_terminals_that_hung_up` in `fds/testdata/leftovers.py` failed without those fixes. Another reviewer found the numbers of three such terminals kept.
+`keeps_the_name_of_a_closed_client_that_waits` and `keeps_the_numbers_of_terminals_that_hung_up` in `fds/testdata/leftovers.py` failed without those fixes. Another review found the numbers of three such terminals kept.
 
-The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.
+We ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.

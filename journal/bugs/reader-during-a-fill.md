@@ -2,7 +2,7 @@
 
 **Status.** What is left has no cure: [stubs-at-exec.md](../stubs-at-exec.md#what-is-left).
 
-**Ids.** UC-2. Part of it is open. **Found by** an independent tester.
+**Ids.** UC-2. Part of it is open. **Found by** an independent check.
 
 **How it showed.** In a fork, one process opened an inherited database for writing, and another opened and mapped it during the copy. `pread` then gave the new bytes, and the mapping the old ones for good.
 The file had to be sparse, or to have had a `chmod` or a rename before.
@@ -20,7 +20,7 @@ The file had to be sparse, or to have had a `chmod` or a rename before.
 
 **Cost.** One more round trip, and look for readers, for the first write to such a file. If a reader has come, the data is copied twice, and the sandbox is stopped for the second time.
 
-**Attempts to break it.** An independent tester found that the second announcement, which waits at the gate, made [the deadlock of UC-8](two-first-writes-deadlock.md) last as long as a fill (VC-1).
-With that fixed, three of their four runs took 2 to 3 s, and one 38 s on a crowded machine. The author's 28 runs of the same script all took under 2.5 s.
+**Attempts to break it.** An independent check found that the second announcement, which waits at the gate, made [the deadlock of UC-8](two-first-writes-deadlock.md) last as long as a fill (VC-1).
+With that fixed, three of their four runs took 2 to 3 s, and one 38 s on a crowded machine. Our 28 runs of the same script all took under 2.5 s.
 Another mapped sparse and changed files of 48 MiB during their fill, with and without snapshots: 90 of 90 showed the new bytes, and none of 30 before the fix. It also held on a nearly full disk, under `RLIMIT_FSIZE`, with three writers and with one killed, but not for a traced writer.
 Of readers that came at random, about 2 in 100 still mapped the old bytes, those that were timed all within 25 ms of the open's return. A file that is renamed after such a reader has come fails the open with `ENOENT`, as if the rename had been first.

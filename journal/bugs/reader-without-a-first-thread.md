@@ -1,6 +1,6 @@
 # A process whose first thread had exited kept reading a file's old bytes
 
-**Ids.** TC-10. An independent tester found it.
+**Ids.** TC-10. An independent check found it.
 
 **How it showed.** After a fork, a program whose `main` had called `pthread_exit` had an inherited file mapped, shared and read-only. It did not see what another process then wrote.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more `readlink` for each process, at each first write.
 
-**Attempts to break it.** An independent tester reran the first script, which passes. Through a fork, and a pause and a fork, they tried such a reader that began before the capture, ran as another user, held only a descriptor, or kept making threads, and a writer that called `chmod` first or had a limit on file size. All held.
+**Attempts to break it.** An independent check reran the first script, which passes. Through a fork, and a pause and a fork, they tried such a reader that began before the capture, ran as another user, held only a descriptor, or kept making threads, and a writer that called `chmod` first or had a limit on file size. All held.

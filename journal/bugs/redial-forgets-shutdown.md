@@ -1,6 +1,6 @@
 # A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted
 
-**Ids.** CHK-11. **Found by** the authors' random test.
+**Ids.** CHK-11. **Found by** our own random test.
 
 **How it showed.** In the random test of descriptors (seed 467093887). A client shut its TCP connection down for reading before the server had accepted it.
 After a snapshot the parent's `recv` waited, where it had given the end. The child was right.
@@ -13,4 +13,4 @@ After a snapshot the parent's `recv` waited, where it had given the end. The chi
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the random test with such steps put back, for 6 seeds of 40 rounds, with no difference.
+**Attempts to break it.** An independent review ran the random test with such steps put back, for 6 seeds of 40 rounds, with no difference.

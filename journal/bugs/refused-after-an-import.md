@@ -12,4 +12,4 @@
 
 **Cost.** One measurement for each import.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** No independent check has tried.

@@ -21,8 +21,8 @@ So is `test_a_process_that_is_seized_as_by_strace_can_be_paused` in [test_rarer_
 
 **Cost.** `PTRACE_SETOPTIONS` takes a round trip to the host. A restore with a debugger brings in all memory, as attaching does. `Thread` has a new field, which an older host would pass over.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: a stop for a signal, with its registers and its injection; a stop after `exec`, with single steps and events afterwards;
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: a stop for a signal, with its registers and its injection; a stop after `exec`, with single steps and events afterwards;
 attaching in `usleep` and in `read`; a debugger that is not a first thread; `PTRACE_O_EXITKILL`; pending signals and a changed read-only page. All held. The same debuggers were refused by name while they set no options.
-The author had gdb step 240 times through a program with two threads, under 64 captures and moves and 153 refusals, and its sums were right.
+We had gdb step 240 times through a program with two threads, under 64 captures and moves and 153 refusals, and its sums were right.
 
 **Also expected to fail,** under `make known`: the row of `test_a_debugger_that_waits_can_be_paused` that has a watchpoint in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).

@@ -1,6 +1,6 @@
 # Sandboxes expire while etcd's quota has their renewals refused
 
-**Ids:** GO-3. It is fixed by [one rule](../expiry.md); below is how it stood before. An independent tester found it.
+**Ids:** GO-3. It is fixed by [one rule](../expiry.md); below is how it stood before. An independent check found it.
 
 **How it shows.** Ten sandboxes had 20 s to live, and their owner renewed them all the time. The history of those renewals took etcd to two thirds of its quota, and from then on they were `Refused`. The janitor then destroyed all ten.
 There was no fault. Records of 30 KB and a quota of 48 MiB stood in for many records.

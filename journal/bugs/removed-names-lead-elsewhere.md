@@ -1,6 +1,6 @@
 # What has lost its name can come back in the wrong place
 
-**Ids.** WC-4. It is fixed, and XC-2 with it. **Found by** an independent tester.
+**Ids.** WC-4. It is fixed, and XC-2 with it. **Found by** an independent check.
 
 **How it showed.** After a fork or a park:
 - A file in `/dev` had two names, and the one by which it was open had been removed. Writes through the descriptor no longer showed under the other name.
@@ -14,4 +14,4 @@
 
 **Cost.** Where a removed parent's name is in use again, `/proc/PID/cwd` shows the temporary name after a restore. A capture makes one more `stat` for each removed parent. Beyond 32 of them, or within a few bytes of `PATH_MAX`, `..` is as before.
 
-**Attempts to break it.** An independent tester parked and forked 13 kinds of removed directory: in `/dev` and `/dev/shm`, inherited, renamed, on a full disk, and with a link or a directory under a parent's name. All were restored, and `..` was right but for a tree 40 deep, as said above. So were second names and watches in `/dev` and `/dev/shm`.
+**Attempts to break it.** An independent check parked and forked 13 kinds of removed directory: in `/dev` and `/dev/shm`, inherited, renamed, on a full disk, and with a link or a directory under a parent's name. All were restored, and `..` was right but for a tree 40 deep, as said above. So were second names and watches in `/dev` and `/dev/shm`.

@@ -12,5 +12,5 @@
 
 **Cost.** One read for each round of a fork that queues.
 
-**Attempts to break it.** A reviewer who did not write the fix tried four forks with one key at once, against fake hosts that grant room only once. It held: all four returned the
+**Attempts to break it.** An independent review tried four forks with one key at once, against fake hosts that grant room only once. It held: all four returned the
 same two children at once.

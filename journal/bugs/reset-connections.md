@@ -17,6 +17,6 @@ A background job's reset was at first reported to nobody. Such a capture now als
 **Cost.** A command is interrupted even if the connection was idle or another process's, and also when its own client asked for the pause. So a program can earn this
 excuse by holding a connection through a preemption, though it cannot bring one about.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a running `curl` across a park and a pause, which interrupted it, and across a snapshot, which left it
+**Attempts to break it.** An independent review tried a running `curl` across a park and a pause, which interrupted it, and across a snapshot, which left it
 alone. In a fork of that snapshot it ends with 56 and is not interrupted. That is as meant and [documented](../../docs/process-state.md): two children cannot have one connection.
 A background download across a park, a pause and a drain held in the check of the promises.

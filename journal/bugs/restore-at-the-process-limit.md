@@ -15,5 +15,5 @@ fix.
 
 **Cost.** Four more accesses to the cgroup for each restore.
 
-**Attempts to break it.** A reviewer who did not write the fix nearly reached a limit of 40 with zombies and dead session leaders. It held.
-The author forked a sandbox that was exactly at its limit 300 times on a loaded machine, with no failure.
+**Attempts to break it.** An independent review nearly reached a limit of 40 with zombies and dead session leaders. It held.
+We forked a sandbox that was exactly at its limit 300 times on a loaded machine, with no failure.

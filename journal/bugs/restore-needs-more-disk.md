@@ -20,5 +20,5 @@ The first two also check that the room is what it was. All failed without the fi
 **Cost.** Such a restore waits for a disk of another size. A sandbox can write into the holes that were filled, and so pass its limit by up
 to that bound. `State` and `Ghost` have new fields.
 
-**Attempts to break it.** A reviewer who did not write the fix tried, on a full disk of 256 MiB, an inherited file of 100 MB open for
+**Attempts to break it.** An independent review tried, on a full disk of 256 MiB, an inherited file of 100 MB open for
 appending, a deleted one of 60 MB and an `O_TMPFILE`; all of Python's libraries touched; and 300 deleted files with no inode left. All held.

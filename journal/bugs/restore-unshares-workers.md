@@ -28,7 +28,7 @@ With the first form `restored_moved_file` went from 6 MiB to 42 and `restored_ma
 **Cost.** Where over 1 MiB is copied to the same addresses again, a restore reads those pages twice. Every process has the templates' page tables until its memory is loaded.
 Counting walks the page tables once more, at the capture and at the restore. The state has one new field; older saves get no raise.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 14 kinds of pool through forks, pauses, parks and offloads. Eleven held. Memory that the parent moved between forks, 20 generations and a chain of 20 versions
+**Attempts to break it.** An independent review tried 14 kinds of pool through forks, pauses, parks and offloads. Eleven held. Memory that the parent moved between forks, 20 generations and a chain of 20 versions
 lost processes or saves. The raised limit came of that. With it the moved ones and the chain came back in the runs that were made.
-Another reviewer ran the moved ones and the chain again, which held, and found that the limit is kept after a restore until the workers exit.
+Another review ran the moved ones and the chain again, which held, and found that the limit is kept after a restore until the workers exit.
 The second form has only been read by another.

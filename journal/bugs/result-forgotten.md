@@ -12,4 +12,4 @@
 
 **Cost.** About 1 KiB for each command of the last four minutes, in the daemon and in saves. A host that has too many goes back to 64 of each kind for a sandbox.
 
-**Attempts to break it.** A reviewer who did not write the fix ran 438 commands of 10 to 400,000 lines, by `exec` and by `start` and `wait`, under random parks, pauses and snapshots. Every byte was right. No gateway was hung.
+**Attempts to break it.** An independent review ran 438 commands of 10 to 400,000 lines, by `exec` and by `start` and `wait`, under random parks, pauses and snapshots. Every byte was right. No gateway was hung.

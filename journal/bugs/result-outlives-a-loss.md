@@ -13,5 +13,5 @@ That this was so in that run is inferred: the forced case gives the same.
 
 **Cost.** A call that had finished just before a loss, and had not yet answered, now reports the loss.
 
-**Attempts to break it.** An independent tester had a real host that was too small kill six commands, and raced about 750 more with pauses, snapshots, destroys, rollbacks and a killed init. None was wrongly scored.
+**Attempts to break it.** An independent check had a real host that was too small kill six commands, and raced about 750 more with pauses, snapshots, destroys, rollbacks and a killed init. None was wrongly scored.
 Kills at a sandbox's own limit were reported as before. Kills by the machine were not tried. By reading, the log of commands makes no such check; polling it showed no such result in three tries.

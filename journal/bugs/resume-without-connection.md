@@ -12,5 +12,5 @@
 
 **Cost.** A client may open half as many connections again as `max_connections`. By default 1,024 such calls of a kind are in flight at once, where 8,192 could be; one call may name any number of sandboxes.
 
-**Attempts to break it.** A reviewer who did not write the fix broke its first form, in which signals shared the pool of pauses and destroys. With `max_connections=16`, eight signals
+**Attempts to break it.** An independent review broke its first form, in which signals shared the pool of pauses and destroys. With `max_connections=16`, eight signals
 that waited, as on a held sandbox, kept a destroy from being sent. The second test now has that case. Nobody else has tried the present form.

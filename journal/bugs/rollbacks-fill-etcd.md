@@ -1,6 +1,6 @@
 # Rollbacks fill etcd, and every host freezes
 
-**Ids:** GO-6. An independent tester found it.
+**Ids:** GO-6. An independent check found it.
 
 **How it showed.** One sandbox was rolled back again and again. No call was `Refused`, and etcd raised `NOSPACE`. The host froze, and a neighbour's pause was `Unavailable`. That lasts until an operator clears the alarm.
 A record of 30 KB and a quota of 16 MiB stood in for many records.
@@ -14,5 +14,5 @@ That breaks P12 and P45, and what operations.md says: that the last third of etc
 
 **Cost.** One more read of etcd for each rollback.
 
-**Attempts to break it.** An independent tester rolled eight sandboxes back at once, and mixed in pauses and wakes. All were refused at about 11 of 16 MiB, and a neighbour's pause succeeded.
+**Attempts to break it.** An independent check rolled eight sandboxes back at once, and mixed in pauses and wakes. All were refused at about 11 of 16 MiB, and a neighbour's pause succeeded.
 By reading, a repeat can be refused just as etcd passes that level, while its first try is under way and then succeeds. That has no test.

@@ -1,6 +1,6 @@
 # Damaged scratch ends a sandbox whose memory is in the store too
 
-**Ids:** WO-7. An independent tester found it, with `make promises` on seed 229680. **It is fixed for data, and open for the nodes above it.** It is what the fix of [DSK-11](damaged-scratch.md) has left.
+**Ids:** WO-7. An independent check found it, with `make promises` on seed 229680. **It is fixed for data, and open for the nodes above it.** It is what the fix of [DSK-11](damaged-scratch.md) has left.
 
 **How it showed.** A host's scratch was damaged under a sandbox that took a snapshot every second or two. Its next 49 snapshots were `Corrupt`, and after 48 s it lost its processes. The store had lost nothing. That breaks P32.
 A sandbox that is parked, woken and snapshotted also ends as `Corrupt` if its scratch is then damaged. One that was never parked does not. No client had parked the first one; that its host had is inferred.

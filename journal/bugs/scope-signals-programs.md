@@ -1,6 +1,6 @@
 # Stopping our scope ended the sandboxes' programs, and that was scored
 
-**Ids:** TO-11. An independent tester found it.
+**Ids:** TO-11. An independent check found it.
 
 **How it showed.** With SIGTERM to every process beneath `up`, a command ended with 143 and servers died. That state was then saved as a good pause.
 

@@ -16,4 +16,4 @@ Spaces answer, and `Scan` fails if a range belongs to another userfaultfd.
 **Cost.** At a capture or an offload, one `ioctl` for each pair of a process and a Space of the sandbox, and one for each paged range.
 That is a million for 1,000 forked workers, twice as many as before. Not timed.
 
-**Attempts to break it.** A reviewer who did not write the fix tried four rounds of mapping, filling and unmapping, in a parent and new children, with two offloads in each and a fork. It held.
+**Attempts to break it.** An independent review tried four rounds of mapping, filling and unmapping, in a parent and new children, with two offloads in each and a fork. It held.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed for a segment that is attached whole, and its test passes: [unread-input.md](../unread-input.md). One that `mprotect` or `munmap` has split is still refused under the sanitizer. What follows is the record up to then.
 
-**Ids:** GC-1. An independent tester found it. It breaks P12 and P9.
+**Ids:** GC-1. An independent check found it. It breaks P12 and P9.
 
 **How it shows.** A program that is built with `-fsanitize=thread` attaches a System V segment. Every snapshot and pause of its sandbox is then `Uncapturable`: `failed on trial: ... attaching shared memory: ... invalid argument`.
 The sandbox runs on. The same program is paused if it has no segment, or no sanitizer. By reading, any process is refused that has a mapping at 0x2bad00000000 and a segment above it.

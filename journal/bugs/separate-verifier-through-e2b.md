@@ -2,7 +2,7 @@
 
 **Status.** Harbor is [refused by default](../e2b-refusals.md). What follows is how it stood before.
 
-**Ids:** UK-1. An independent tester found it. **Partly fixed.**
+**Ids:** UK-1. An independent check found it. **Partly fixed.**
 
 **How it showed.** A task had `environment_mode = "separate"`, and its host stood still for 2 s, or died. Without `strict.yaml`, a correct solution got a valid reward of 0.
 
@@ -16,4 +16,4 @@
 
 **Still open.** Another gateway, or one that has restarted, does not know, so behind a load balancer such tasks need `strict.yaml`. One row of the first test is expected to fail. A cure needs a new record in etcd, and a read of it at every create.
 
-**Attempts to break it.** An independent tester ran Harbor with a separate verifier: a stalled or killed host left no reward, a retry and a hold scored 1, and a wrong answer, a timeout and `kill -9 -1` scored 0. **One thing broke that had worked** (XK-1): a sandbox whose init dies at its own memory limit is taken for a fault, and has no reward, if `is_running` is called or its next call reaches a gateway that has not served it. That is [fixed](own-memory-limit-through-e2b.md).
+**Attempts to break it.** An independent check ran Harbor with a separate verifier: a stalled or killed host left no reward, a retry and a hold scored 1, and a wrong answer, a timeout and `kill -9 -1` scored 0. **One thing broke that had worked** (XK-1): a sandbox whose init dies at its own memory limit is taken for a fault, and has no reward, if `is_running` is called or its next call reaches a gateway that has not served it. That is [fixed](own-memory-limit-through-e2b.md).

@@ -15,6 +15,6 @@ listing, but for a file's second name. Inotify watches there are found too.
 
 **Cost.** One more call for each unlinked file in a capture. `State` and `Attributes` have a new field each; older saves read as before.
 
-**Attempts to break it.** A reviewer who did not write the fix parked and paused nested links, a FIFO with data, directories of mode 0, bound and dead
+**Attempts to break it.** An independent review parked and paused nested links, a FIFO with data, directories of mode 0, bound and dead
 sockets, a removed working directory, a half-read listing with a watch, all 8,192 inodes, a default ACL and a program run from there. All held. A path
 longer than `PATH_MAX` is refused by name.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed, and its tests pass: [unread-input.md](../unread-input.md). What follows is the record up to then.
 
-**Ids:** GC-4. An independent tester found it. It breaks P9.
+**Ids:** GC-4. An independent check found it. It breaks P9.
 
 **How it shows.** A program attaches a System V segment, and makes one page of it a guard with `mprotect`. After a fork `shmdt` returns 0, but detaches only the pages below the guard. The rest stays mapped. With no guard it detaches all.
 

@@ -1,6 +1,6 @@
 # Reads that wait for more came back short
 
-**Ids.** TC-1. An independent tester found it. What is left is listed under [KN-33](calls-after-restore.md).
+**Ids.** TC-1. An independent check found it. What is left is listed under [KN-33](calls-after-restore.md).
 
 **How it showed.** A `recv` with `MSG_WAITALL` and any other flag, such as `MSG_NOSIGNAL`, returned the part that it had at every capture, in the parent too. So did a read under `SO_RCVLOWAT`, and one of a terminal with a `VMIN` above 1.
 
@@ -15,6 +15,6 @@
 
 **Cost.** A few calls for each thread that a stop finds returning from a read.
 
-**Attempts to break it.** An independent tester reran the six first cases through a snapshot and a fork, which held, as did an end of file below `SO_RCVLOWAT`
+**Attempts to break it.** An independent check reran the six first cases through a snapshot and a fork, which held, as did an end of file below `SO_RCVLOWAT`
 and `MSG_WAITALL` under a timeout. A read of 100 bytes with a minimum of 20, which had 10 and was then sent 50, returns 20 where it would have returned 60; that
 is still its minimum.

@@ -1,6 +1,6 @@
 # Short silences of lazyfs were overcharged, or missed
 
-**Ids.** BZ-2 and BEND-1. Independent testers found both, by attacking the fix before.
+**Ids.** BZ-2 and BEND-1. Independent checks found both, by attacking the fix before.
 
 **Status.** Both are fixed by [the meter](../one-meter.md), which replaces the probe below.
 
@@ -17,10 +17,10 @@ and its time then paid off the others. The daemon's own silences had the same ga
 A silence of lazyfs is still charged from the question, so never for more than it lasted.
 
 **Test.** `TestASilenceCostsWhatItLastedWheneverItsSandboxIsLookedAt`, `TestEverySilenceOfTheFileServerIsSeenWhereverItFallsBetweenTwoQuestions`, and `TestCharges`. Each was seen to fail without its fix.
-The tester's script, on a real cluster: series of stops of 0.31, 0.36 and 0.4 s were `Interrupted` in 9 runs of 9. One stop of 0.8 s, three of 0.25 s and twelve of 0.1 s were scored.
+The check's script, on a real cluster: series of stops of 0.31, 0.36 and 0.4 s were `Interrupted` in 9 runs of 9. One stop of 0.8 s, three of 0.25 s and twelve of 0.1 s were scored.
 
 **Cost.** Some silences that are shorter than 0.3 s now count too: from 0.2 s for lazyfs, and from 0.25 s for the daemon. A starved host may so interrupt a little more often.
 
-**Attempts to break it.** An independent tester stopped lazyfs nine times under the first half of BZ-2's fix: see [flaky-tests.md](../flaky-tests.md).
+**Attempts to break it.** An independent check stopped lazyfs nine times under the first half of BZ-2's fix: see [flaky-tests.md](../flaky-tests.md).
 Another ran the whole of it on a real cluster. Single stops were charged truly, stops of 0.45 to 0.7 s in quick succession added up, and a held background job was reported once. Those runs may not have reached a late look. They found BEND-1.
 A third stopped lazyfs or the daemon ten times for 0.31 to 0.33 s, at most 0.12 s apart. The command that waited was `Interrupted` in all three patterns, and had been scored before the fix of BEND-1. A command that only slept was not charged for lazyfs, and single or shorter stops interrupted nothing.

@@ -17,7 +17,7 @@ A long job is charged, as `queue`, for the cores that it wanted, up to its `cpus
 keep an endless loop from ever meeting its deadline on a full host, and would not help a program's own timer. So one that is starved also has its weight back for 10 s.
 
 **Test.** `TestShortSilencesOfTheFileServerAddUp`, `TestADeadlineWaitsForASilenceThatHasJustBegun`, `TestAStarvedLongJobIsChargedAndGetsATurn` and `TestCharges`. The expected failures were `test_short_stalls_add_up_to_an_excuse` and `test_a_long_job_is_not_starved_into_its_timeout`.
-`TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s, which a reviewer has checked.
+`TestCharges` had required that a gap of 0.9 s in the daemon's beats go uncharged, which was this bug; it now requires that of 0.3 s, which a review has checked.
 Expected to fail, under `make known`: `test_very_short_stalls_add_up_to_an_excuse` in [test_slowness.py](../../sdk/python/tests/bugs/test_slowness.py), whose stalls last 0.2 s.
 
 `wantKind` in package `sandbox` had looked past every interruption. It now lets one pass only for a silent lazyfs, which an overloaded machine really has, and only if a sentinel in the test saw a slow answer too.
@@ -25,4 +25,4 @@ The sentinel asks the same lazyfs, so it excuses any true silence of it, whoever
 
 **Cost.** Where short jobs want every core, a long one now gets nearly an equal share, and they get less. On a host with idle cores nothing changes. A silence of under 0.3 s is still not seen.
 
-**Attempts to break it.** A reviewer who did not write the fix stopped lazyfs for 0.8 s at a time in the check of the promises, which held, and found the missing grace. Nobody else has run anything against the long jobs' part.
+**Attempts to break it.** An independent review stopped lazyfs for 0.8 s at a time in the check of the promises, which held, and found the missing grace. Nobody else has run anything against the long jobs' part.

@@ -2,7 +2,7 @@
 
 **Status.** Each form is fixed or refused by name, and its tests pass: [unread-input.md](../unread-input.md). What follows is the record up to then.
 
-**Ids:** GC-3. An independent tester found it. It breaks P9.
+**Ids:** GC-3. An independent check found it. It breaks P9.
 
 **How it shows.** A program with `O_ASYNC` fills a Unix or TCP socket until `EAGAIN`, and waits for `SIGIO`. Left alone, it gets that when its peer reads. After a fork it gets none, and so would wait for ever.
 And a snapshot sends `SIGIO` to the owner of a terminal that has `O_ASYNC` and an unread line, in the parent.

@@ -2,7 +2,7 @@
 
 **Status.** What is left has no cure: [state-the-kernel-hides.md](../state-the-kernel-hides.md). What follows is the record up to then.
 
-**Ids.** WC-6, ZC-3. It is fixed in part. **Found by** an independent tester.
+**Ids.** WC-6, ZC-3. It is fixed in part. **Found by** an independent check.
 
 **How it showed.** A parent made an epoll and forked. The child added a signalfd and waited. After a fork or a park, its signal did not wake it.
 
@@ -16,6 +16,6 @@
 
 **Cost.** A restore looks through the descriptor tables once for each watch on a signalfd.
 
-**Attempts to break it.** An independent tester had two children each add a signalfd to one epoll, as a one-shot that had fired. Both were woken after a park and a fork, and neither at db5afb69. But a parent that has added a signalfd, and has closed it while its child keeps it, is no longer woken, and at db5afb69 it was (ZC-3).
+**Attempts to break it.** An independent check had two children each add a signalfd to one epoll, as a one-shot that had fired. Both were woken after a park and a fork, and neither at db5afb69. But a parent that has added a signalfd, and has closed it while its child keeps it, is no longer woken, and at db5afb69 it was (ZC-3).
 
 **ZC-3 is open.** `holderOfBoth` picks the child. No fix was tried: that parent could not read the signalfd, and the old bug was worse. `test_a_signalfd_wakes_the_parent_that_added_it_and_has_closed_it` is expected to fail.

@@ -1,6 +1,6 @@
 # A silent endpoint held a call for a minute
 
-**Ids:** PR-11, KN-40. The review of 20b9ba7 found it, and independent testers the variants below.
+**Ids:** PR-11, KN-40. The review of 20b9ba7 found it, and independent checks the variants below.
 
 **How it showed.** After an outage of the store, one silent endpoint held a listing or an upload for a minute.
 
@@ -15,11 +15,11 @@ So were `TestTwoSilentEndpointsDoNotHoldACall` and `TestAfterAnOutageEveryCallPa
 
 **Cost.** During an outage a call keeps two tries going, and sends one of them again every 3 to 5 s. `TestASlowDiskIsNotSentMuchTwice` still holds.
 
-**Attempts to break it.** A reviewer who did not write the fix tried two silent endpoints of four. With no outage it held. **After an outage of 20 s it broke:** a
+**Attempts to break it.** An independent review tried two silent endpoints of four. With no outage it held. **After an outage of 20 s it broke:** a
 get took 32 s, and a put and a listing had not ended after 40 s. That is `TestAfterAnOutageEveryCallPassesTwoSilentEndpoints` in
 [two_silent_endpoints_test.go](../../internal/store/blob/two_silent_endpoints_test.go), in `make known`.
 Another tried one silent endpoint of two, which was passed in 3.6 s. **Two variants broke it, before the search was added.**
 With two silent of three or four, a call failed at its limit of two minutes, as only two tries run at once. And if tries hang during the outage instead of failing, one silent endpoint
 took as long in the worst of 30 runs. That is `TestTwoSilentEndpointsDoNotHoldACall` in [outage_test.go](../../internal/store/blob/outage_test.go).
-An independent tester tried PR-11's search once on a real cluster: three endpoints took requests and answered none for 25 s, and then one came back. A pause and a rollback that had been waiting ended about 3 s later.
+An independent check tried PR-11's search once on a real cluster: three endpoints took requests and answered none for 25 s, and then one came back. A pause and a rollback that had been waiting ended about 3 s later.
 The first cold read on another host lost 2 s while the other two were still silent, and said so. Nothing broke it.

@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried two rollbacks by another client, then a hold, two resumes by label, `info` and a listing. The next call still
+**Attempts to break it.** An independent review tried two rollbacks by another client, then a hold, two resumes by label, `info` and a listing. The next call still
 raised `SandboxLost`.

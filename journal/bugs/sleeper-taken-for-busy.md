@@ -14,4 +14,4 @@ By reading, it also let the other threads go early.
 
 **Cost.** Two more reads of `/proc` at each look at a thread that a thaw finds waiting. Not timed.
 
-**Attempts to break it.** An independent tester fenced a real host five times. None of 40 idle sandboxes was interrupted, and all of 10 busy ones were. The test also passed under cgroup v2.
+**Attempts to break it.** An independent check fenced a real host five times. None of 40 idle sandboxes was interrupted, and all of 10 busy ones were. The test also passed under cgroup v2.

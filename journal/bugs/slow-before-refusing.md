@@ -14,5 +14,5 @@
 **Cost.** A full host refuses sooner. Sandboxes that were admitted while idle, and are then all called, still queue for as long as that takes.
 The overfull host of test/e2e has not been run again with 144 sandboxes, for want of disk.
 
-**Attempts to break it.** A reviewer who did not write the fix tried the policy's simulation with 8, 100, 150 and 1,000 sandboxes and a group of one. It held: only the host with 8
+**Attempts to break it.** An independent review tried the policy's simulation with 8, 100, 150 and 1,000 sandboxes and a group of one. It held: only the host with 8
 admitted it. No real host was overloaded.

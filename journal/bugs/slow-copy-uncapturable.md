@@ -12,4 +12,4 @@
 
 **Cost.** A capture waits for the copy, which now [reports its progress](pause-gives-up-for-size.md).
 
-**Attempts to break it.** A reviewer who did not write the fix stopped lazyfs for 0.7 s at a time, for 25 s, under the first write to a mapped file of 150 MiB. A pause, a park and a snapshot each waited and succeeded, and the file and its mapping were right.
+**Attempts to break it.** An independent review stopped lazyfs for 0.7 s at a time, for 25 s, under the first write to a mapped file of 150 MiB. A pause, a park and a snapshot each waited and succeeded, and the file and its mapping were right.

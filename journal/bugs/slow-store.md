@@ -22,7 +22,7 @@ Expected to fail, under `make known`: `test_a_timer_that_falls_due_after_a_slow_
 **Cost.** While the store is slow, a program can earn the excuse with a short timer, and one that handles `SIGALRM` but never sleeps gets it in doubt. Not covered: a timer that falls due
 only after the store has done, an alarm with no handler whose victim does not decide the exit code, and a sandbox whose neighbours take nearly all of a store that is fast enough.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
-Another tester only read the later change for an alarm that kills.
+**Attempts to break it.** An independent review read it, and ran nothing against it.
+Another check only read the later change for an alarm that kills.
 
 **Also expected to fail,** under `make known`: `test_an_alarm_that_kills_a_child_is_not_scored_while_the_store_is_slow` in [test_slowness.py](../../sdk/python/tests/bugs/test_slowness.py).

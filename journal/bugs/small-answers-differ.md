@@ -2,7 +2,7 @@
 
 **Status.** Some forms are fixed or refused by name ([unread-input.md](../unread-input.md)), and the rest have no cure ([state-the-kernel-hides.md](../state-the-kernel-hides.md)). What follows is the record up to then.
 
-**Ids.** WC-7. It is open. **Found by** an independent tester.
+**Ids.** WC-7. It is open. **Found by** an independent check.
 
 **How it showed.** Each of these differed after a fork, and all but the first after a park too.
 

@@ -13,5 +13,5 @@ and gives the try up if that goes unanswered for a minute.
 
 **Cost.** A `FORKYARD_URL` that names some other server is reported only after the client's patience.
 
-**Attempts to break it.** A reviewer who did not write the fix tried NaN, infinity and huge values, which are `Invalid`. A tiny negative time to live meant for ever, which is mended. Bits of a mode above 0o7777 are ignored,
+**Attempts to break it.** An independent review tried NaN, infinity and huge values, which are `Invalid`. A tiny negative time to live meant for ever, which is mended. Bits of a mode above 0o7777 are ignored,
 and a read of no bytes does not look for its file. Nobody else has tried the hung gateway.

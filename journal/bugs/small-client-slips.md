@@ -2,7 +2,7 @@
 
 **Status.** UK-7 is now an explicit error: `forkyard diff ID` is `NotFound` if its image is newer than it. A first snapshot that was taken after its image was replaced, and whose sandbox is gone, is still compared with the new one: no record says which it was.
 
-**Ids:** UK-7, UK-11 (its first two parts). An independent tester found them. UK-7 is **partly fixed.**
+**Ids:** UK-7, UK-11 (its first two parts). An independent check found them. UK-7 is **partly fixed.**
 
 **How it showed.** `forkyard cp .. BOX:/task/in` overwrote files in `/task`. `cp` of a FIFO copied nothing, and `exec -d` dropped its stdin, though its help said otherwise. Python's `upload` left out what was in a directory that it could not read.
 What `create --start` ran was killed for 256 MiB of log. None gave an error.
@@ -19,4 +19,4 @@ that starts a server with an open pipe would wait for ever; the help now says so
 **Still open.** `forkyard diff ID` compares a sandbox with the image that has its image's name now. A cure needs the first image's root in every record, which would keep it from being collected.
 `test_a_sandbox_is_compared_with_the_image_that_it_came_from` in [test_builds.py](../../sdk/python/tests/bugs/test_builds.py) is expected to fail.
 
-**Attempts to break it.** An independent tester ran `cp` with `..`, `../`, `.`, a link, `/dev/stdin`, `/dev/null` and a FIFO, and nothing was written above the destination or left out silently. An E2B start command that wrote 300 MiB lived on, where 4cffd5c killed it. `create --start` and the unreadable directory were only read.
+**Attempts to break it.** An independent check ran `cp` with `..`, `../`, `.`, a link, `/dev/stdin`, `/dev/null` and a FIFO, and nothing was written above the destination or left out silently. An E2B start command that wrote 300 MiB lived on, where 4cffd5c killed it. `create --start` and the unreadable directory were only read.

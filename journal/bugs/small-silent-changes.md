@@ -26,12 +26,12 @@ chosen, and chosen is the usual case.
 **Cost.** The filter looks at the arguments of every `fcntl`. A capture makes five more calls for each TCP socket, and one for each child.
 `Pipe`, `UnixSocket` and `Process` have new fields.
 
-**Attempts to break it.** A reviewer who did not write the fix tried four UDP sockets and four listeners on one port, nice under three
+**Attempts to break it.** An independent review tried four UDP sockets and four listeners on one port, nice under three
 policies in threads, continues that had and had not been heard, a socket whose first link was removed, and three kinds of unlinked FIFO,
 through forks and parks. All held. Another tried spent one-shot watches: on a pipe with `O_ASYNC` and on a terminal they held, and on a FIFO and a listener they fired.
 
-The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.
-An independent tester reran the twelve first cases, which held or were refused by name, and tried spent watches on a FIFO with `O_ASYNC`, an inotify watch and a
+We ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.
+An independent check reran the twelve first cases, which held or were refused by name, and tried spent watches on a FIFO with `O_ASYNC`, an inotify watch and a
 second epoll, on an unlinked one that is open both ways, and on a pipe in packet mode. Through forks, parks and a pause none fired, and the lent byte left no
 signal, event or new `mtime`.
 

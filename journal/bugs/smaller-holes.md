@@ -20,4 +20,4 @@ Nothing else has been tried since it was listed. Earlier work is in [hogs.md](..
 
 **Cost.** Those HMACs, which were not timed.
 
-**Attempts to break it.** An independent tester used signed URLs after a hold, and at over 32 generations, and they worked. One with a changed signature or path, and one from before a rollback, were refused. No flood of strangers was tried.
+**Attempts to break it.** An independent check used signed URLs after a hold, and at over 32 generations, and they worked. One with a changed signature or path, and one from before a rollback, were refused. No flood of strangers was tried.

@@ -14,5 +14,5 @@ new one. The first rule mends a sibling: after `touch` and a park the data mappe
 
 **Cost.** Those pages are saved twice, in the unnamed file and as the process's own. Saves that were made before the fix are not mended.
 
-**Attempts to break it.** A reviewer who did not write the fix overwrote, cut, removed, renamed, appended to and touched a library that a process and its child had loaded, with and without a restore before, and
+**Attempts to break it.** An independent review overwrote, cut, removed, renamed, appended to and touched a library that a process and its child had loaded, with and without a restore before, and
 then parked, paused and forked. All held.

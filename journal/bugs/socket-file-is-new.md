@@ -1,6 +1,6 @@
 # The file of a bound socket is a new one after a restore
 
-**Ids.** WC-5. It is fixed. **Found by** an independent tester.
+**Ids.** WC-5. It is fixed. **Found by** an independent check.
 
 **How it showed.** After a fork or a park, a user whom the socket's ACL had let in got `EACCES`. So did a user whom a later default ACL of the directory leaves out. A `connect` through an `O_PATH` descriptor of the file gave `ECONNREFUSED`, and the next snapshot was refused for "a special file that was unlinked".
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more call for each socket file, at a capture and at a restore. An ACL that is too long for the inode needs a block of the disk at a restore.
 
-**Attempts to break it.** An independent tester parked and forked socket files with ACLs of up to 400 users, also on a full disk, with a default ACL, with a capability, and in `/dev` and `/dev/shm`. So too with `O_PATH` descriptors of a second name, and in flight. All were as when left alone.
+**Attempts to break it.** An independent check parked and forked socket files with ACLs of up to 400 users, also on a full disk, with a default ACL, with a capability, and in `/dev` and `/dev/shm`. So too with `O_PATH` descriptors of a second name, and in flight. All were as when left alone.

@@ -12,8 +12,8 @@
 
 **Cost.** One `fstat` for each socket in a capture. `File` has two new fields.
 
-**Attempts to break it.** A reviewer who did not write the fix tried TCP, UDP and Unix sockets of several users, one that was only in
+**Attempts to break it.** An independent review tried TCP, UDP and Unix sockets of several users, one that was only in
 flight, and a shared port with accepted, waiting and closed connections, through forks and parks. The owners held. One broke: if another user had accepted a connection on a port that has `SO_REUSEPORT` without `SO_REUSEADDR`, its owner's next listener got
 `EADDRINUSE`. A connection is now bound while it belongs to the listener's user. `keeps_a_port_shared_that_another_user_has_accepted_on` in `fds/testdata/leftovers.py` failed without that.
 
-The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.
+We ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.

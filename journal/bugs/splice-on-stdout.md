@@ -17,5 +17,5 @@ If another has waited half a second for its turn, the pipes are loosened, so tha
 
 **Cost.** A goroutine for each close. A sandbox can still keep four threads of the daemon. One that does so while it cannot be stopped, as under a debugger, holds up the output of its own other commands.
 
-**Attempts to break it.** A reviewer who did not write the fix tried `splice` from stdin into a full socket, `sendfile` to stdout, and a writer that is blocked behind another session's `splice`. Each timed out as it should.
+**Attempts to break it.** An independent review tried `splice` from stdin into a full socket, `sendfile` to stdout, and a writer that is blocked behind another session's `splice`. Each timed out as it should.
 A pause after the last had no answer in 25 s: that is two programs at one pipe's lock, which is SEC-13.

@@ -18,5 +18,5 @@ bytes.
 
 **Cost.** Two more calls for each 32 KiB of such a pipe.
 
-**Attempts to break it.** A reviewer who did not write the fix filled pipes by `splice` from TCP, by `sendfile` (1 MiB) and by `tee`.
+**Attempts to break it.** An independent review filled pipes by `splice` from TCP, by `sendfile` (1 MiB) and by `tee`.
 Counts, bytes and capacities were the same after forks, a park and two pauses.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried stopping the warden for 3, 6, 9 and 12 s over five sandboxes in blocking calls. None was cut short.
+**Attempts to break it.** An independent review tried stopping the warden for 3, 6, 9 and 12 s over five sandboxes in blocking calls. None was cut short.

@@ -14,5 +14,5 @@ the call goes on as after `Moved`, and the new route is remembered.
 
 **Cost.** One read after such a failure.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a stale route together with another stale hint, a hint to a destroyed sandbox, and a true hint to a host that
+**Attempts to break it.** An independent review tried a stale route together with another stale hint, a hint to a destroyed sandbox, and a true hint to a host that
 fails, all with fake hosts. It held: one detour, `NotFound`, and `Unavailable` with no second call.

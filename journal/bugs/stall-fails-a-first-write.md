@@ -13,4 +13,4 @@ could then never stop, its child looked blocked, and the program was blamed with
 
 **Cost.** Such a write waits out the 10 s of its first try.
 
-**Attempts to break it.** A reviewer who did not write the fix had a first write to a mapped file wait 7 s for the parent of a `vfork`, and meanwhile fenced the host, stopped its daemon for 2 s, took a snapshot, or paused. Each time the write succeeded and the mapping showed it.
+**Attempts to break it.** An independent review had a first write to a mapped file wait 7 s for the parent of a `vfork`, and meanwhile fenced the host, stopped its daemon for 2 s, took a snapshot, or paused. Each time the write succeeded and the mapping showed it.

@@ -13,4 +13,4 @@ They are fetched first, so that nobody stands still for the store.
 
 **Cost.** Such a program gets 2 MiB every 20 ms or so, and all its sandbox's threads are stopped as often.
 
-**Attempts to break it.** A reviewer who did not write the fix ran six discarding threads under a 5 kHz timer, while another faulted in its own code and in `write`. It was done in 1 s.
+**Attempts to break it.** An independent review ran six discarding threads under a 5 kHz timer, while another faulted in its own code and in `write`. It was done in 1 s.

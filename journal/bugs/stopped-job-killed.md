@@ -13,7 +13,7 @@ it.
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried two stopped members and a running one, as orphans, under a subreaper,
+**Attempts to break it.** An independent review tried two stopped members and a running one, as orphans, under a subreaper,
 with a second zombie and with a reaped leader, through forks and parks. All held.
 
-The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.
+We ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.

@@ -14,8 +14,8 @@ and is saved as the last in the queue. A refusal that belongs to no one process 
 
 **Cost.** `Terminal` has three new fields. After a restore a client that is connecting begins its tries afresh.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: a blocked writer, `IXANY`, ^S with `tcflow`, ^C while stopped, and held echo of 3,780 bytes and of special keys;
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: a blocked writer, `IXANY`, ^S with `tcflow`, ^C while stopped, and held echo of 3,780 bytes and of special keys;
 eight blocking clients with data on a backlog of 1, two listeners on one port, a half-open client that had closed, and `TCP_DEFER_ACCEPT`. Those held. One broke: in packet mode the unread status byte was lost,
 as any had been at every capture. That is now refused by name (`refuses_a_terminal_with_an_unread_status`).
 
-The author ran 110 of ZDTM's tests of sockets, pipes, terminals and locks through seven kinds of move. Of the 104 that pass when left alone, only that of KN-30 was wrong, and none was refused.
+We ran 110 of ZDTM's tests of sockets, pipes, terminals and locks through seven kinds of move. Of the 104 that pass when left alone, only that of KN-30 was wrong, and none was refused.

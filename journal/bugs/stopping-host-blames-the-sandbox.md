@@ -16,6 +16,6 @@ which is of the decision alone.
 
 **Cost.** A host whose disk cannot take a sandbox's capture does not stop until somebody makes room. One with a sandbox that fails for an unknown reason takes two minutes to stop.
 
-**Attempts to break it.** A reviewer who did not write the fix tried SIGTERM with 70 MiB of disk free for 30 s and a sandbox of 230 MiB, which was saved whole; and, with the
+**Attempts to break it.** An independent review tried SIGTERM with 70 MiB of disk free for 30 s and a sandbox of 230 MiB, which was saved whole; and, with the
 fixes to bad replies from the store, 3 s of 403 or of a proxy's page, one endpoint of two giving pages or flipped bits, and a quarter of replies cut or flipped. Those held. Three seconds of
 flipped bits from the only endpoint lost the sandbox, which is RS-6.

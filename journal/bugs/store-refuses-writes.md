@@ -1,6 +1,6 @@
 # A host whose writes the store refuses looks healthy
 
-**Ids:** UO-7. An independent tester found it. It is narrowed, and still open.
+**Ids:** UO-7. An independent check found it. It is narrowed, and still open.
 
 **Status.** Fixed. The probe of each host that has a sandbox now writes and deletes an empty object, every 10 s: 40 writes a second for 400 hosts. Each has a name of its own, as some stores limit how often one object is written. The marked test passes.
 
@@ -18,5 +18,5 @@ failed without the fix, and `test_a_store_that_refuses_writes_is_a_problem_befor
 
 **Cost.** After one denied write, new sandboxes may prefer other hosts for up to 10 s.
 
-**Attempts to break it.** An independent tester made one host's key read-only on Ceph. After its first failed pause `status` named it, 8 of 8 new sandboxes went to the other, and it was healthy 9 s after the cure.
+**Attempts to break it.** An independent check made one host's key read-only on Ceph. After its first failed pause `status` named it, 8 of 8 new sandboxes went to the other, and it was healthy 9 s after the cure.
 With the bucket over its quota both hosts said so, creates and forks still worked, and both recovered in 4 s.

@@ -17,5 +17,5 @@ failed without the fix.
 
 **Cost.** One more `open` for each object.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a device that gave `EIO` for 0.3, 1 and 3 s during a snapshot, one that failed every other 10 ms, and 2 s of
+**Attempts to break it.** An independent review tried a device that gave `EIO` for 0.3, 1 and 3 s during a snapshot, one that failed every other 10 ms, and 2 s of
 `EIO` during a pause. Each save was refused as `Unavailable`, or had the right bytes after an eviction.

@@ -2,7 +2,7 @@
 
 **Status.** [a-stop-ends-a-call.md](../a-stop-ends-a-call.md) has its ending. What follows is the record up to then.
 
-**Ids.** UC-4. **Found by** an independent tester.
+**Ids.** UC-4. **Found by** an independent check.
 
 **How it showed.** A `recv(MSG_WAITALL)` had three bytes when it was captured, and its peer then reset the connection. It returned them, and the next call gave a clean end in place of `ECONNRESET`.
 After a blocked `send`, the next one raised `SIGPIPE`.

@@ -14,5 +14,5 @@ was moved to the stub's start, and restarted two bytes before the stub.
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried threads that waited in `read` in 39 shapes of call site, also while in a handler with `SA_RESTART`, through two
+**Attempts to break it.** An independent review tried threads that waited in `read` in 39 shapes of call site, also while in a handler with `SA_RESTART`, through two
 forks. In 34 every thread went on rightly. The library with the five that have a `nop` before the call was refused by name, as leaving no room for a jump.

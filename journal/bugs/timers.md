@@ -16,5 +16,5 @@ other timers are. A timer whose clock is gone is made on the monotonic clock, wi
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried timerfds and a POSIX timer at 2^63-1 s on three clocks, a stopped
+**Attempts to break it.** An independent review tried timerfds and a POSIX timer at 2^63-1 s on three clocks, a stopped
 `ITIMER_PROF`, and CPU timers on zombies. All held.

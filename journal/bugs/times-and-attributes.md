@@ -5,7 +5,7 @@
 **Ids:** DSK-12. **Found by** the review of 20b9ba7. The attributes and the `mtime` are fixed. The `ctime` and `copy_file_range` are open.
 
 **How it shows.** Some `ctime`s and `mtime`s change, an `O_TMPFILE` loses its attributes, and `copy_file_range` gives `EXDEV`.
-An independent tester found that this reaches git with no write at all: a restore copies up a file that is open for writing, and `git diff-index` then calls it changed.
+An independent check found that this reaches git with no write at all: a restore copies up a file that is open for writing, and `git diff-index` then calls it changed.
 `test_git_calls_a_file_clean_that_is_only_held_open` in [test_directories.py](../../sdk/python/tests/bugs/test_directories.py) shows it, under `make known`.
 
 **Cause.** overlayfs: a copy-up, the second step of a metacopy, and layers on two file systems. A `Ghost` (`fds/ghost.go`) has no field for attributes.
@@ -28,7 +28,7 @@ answer the call instead. That would expose every such call to `EINTR` ([KN-15](a
 **Cost.** The first write to a file whose attributes are up takes one more round trip to the daemon, which copies the data itself. Up to 32 MiB of those pages at a time are charged to the
 daemon, so a larger file waits for the disk. An unlinked file costs a capture one more call. No format has changed but for the field that [bug-shm-attributes.md](shm-attributes.md) names.
 
-**Attempts to break it.** An independent tester reran the first case: the attributes and the `mtime` held, and the rest fails as is said above. An inherited
+**Attempts to break it.** An independent check reran the first case: the attributes and the `mtime` held, and the rest fails as is said above. An inherited
 file of 40 MiB with four names was mapped, changed in mode, renamed, and opened for writing by four threads under four names. Its `mtime`, attribute and bytes
 held, every name and the mapping saw a write, and a fork agreed. A set-user-id file with two names kept its mode and `mtime`.
 

@@ -2,7 +2,7 @@
 
 **Status.** What is left has no cure: [state-the-kernel-hides.md](../state-the-kernel-hides.md). What follows is the record up to then.
 
-**Ids.** CHK-17. It is open. **Found by** the authors' random test.
+**Ids.** CHK-17. It is open. **Found by** our own random test.
 
 **How it showed.** In the random test of files (seed 571054148). Such a file was linked and then unlinked. After a pause a second `linkat` succeeded, where Linux says `ENOENT`.
 

@@ -15,5 +15,5 @@ An inode number would not do, as ext4 uses those again at once, and a file that 
 
 **Cost.** `ReadFile` has three new fields. The host sums what it sends, and after a cut reads the file's beginning again.
 
-**Attempts to break it.** A reviewer who did not write the fix tried six downloads of a directory with a file of 20 MiB that was replaced without a break. Each had one version.
+**Attempts to break it.** An independent review tried six downloads of a directory with a file of 20 MiB that was replaced without a break. Each had one version.
 Two more cut reads of 100 MiB and over by a pause, and meanwhile replaced, appended to, truncated or removed the file. Each gave one version of it, or an error.

@@ -1,6 +1,6 @@
 # A UDP socket with a datagram and an error refuses every save
 
-**Ids.** WC-1. It is fixed in part. **Found by** an independent tester.
+**Ids.** WC-1. It is fixed in part. **Found by** an independent check.
 
 **How it showed.** A client left one answer unread, its server ended, and the client sent once more. From then on a snapshot, a pause and a park were `Uncapturable`, for as long as the program did not read. SIGTERM to its host then lost its processes, and kept only its files. With `IP_RECVERR`, one datagram to a closed port and one unread datagram from anybody are enough.
 
@@ -15,4 +15,4 @@ A pause is refused too if a restore could not raise the same error again: the so
 
 **Cost.** Such a socket's whole receive buffer counts against the 128 MiB that a capture may hold.
 
-**Attempts to break it.** An independent tester parked 11 kinds of such socket, once and twice: over IPv4, IPv6 and mapped addresses, shut, shared with a child, with an empty datagram, and with the server's port in use again. Each gave its error and then its datagrams, as when left alone. A snapshot was refused, as said above.
+**Attempts to break it.** An independent check parked 11 kinds of such socket, once and twice: over IPv4, IPv6 and mapped addresses, shut, shared with a child, with an empty datagram, and with the server's port in use again. Each gave its error and then its datagrams, as when left alone. A snapshot was refused, as said above.

@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Attempts to break it.** A reviewer who did not write the fix tried a lone surrogate in the environment, directory, arguments, user, paths and labels, a NUL, and timeouts of NaN
+**Attempts to break it.** An independent review tried a lone surrogate in the environment, directory, arguments, user, paths and labels, a NUL, and timeouts of NaN
 and 1e30. Each was `Invalid` at once. In stdin or a file's text, the Python SDK raises `UnicodeEncodeError` at once.

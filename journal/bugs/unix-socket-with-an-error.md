@@ -1,6 +1,6 @@
 # A Unix socket with an error to report, or a locked file in flight, refuses every save
 
-**Ids.** CHK-14. **Found by** the authors' random test.
+**Ids.** CHK-14. **Found by** our own random test.
 
 **How it showed.** In the random test of descriptors (seed 754275791). A `SOCK_SEQPACKET` socket had a message to read, and its peer had closed with one unread.
 Every snapshot and pause was then refused, with "a Unix socket with an error to report". So it is while a locked file has been sent on a socket, and not received.
@@ -18,6 +18,6 @@ So are `test_a_datagram_socket_whose_peer_has_disconnected_is_saved` and `test_a
 
 **Cost.** Such a snapshot waits 250 ms, and then costs a park and a wake. `File` has a new field.
 
-**Attempts to break it.** A reviewer who did not write the fix ran each case through a snapshot, a fork, a pause and a park: four messages behind an error, with epoll, and two kinds of lock on a file twice in flight. Both held. The refusals above were met, by name.
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: four messages behind an error, with epoll, and two kinds of lock on a file twice in flight. Both held. The refusals above were met, by name.
 
 **Also expected to fail,** under `make known`: both rows of `test_unix_messages_are_saved_beside_an_outside_connection` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).

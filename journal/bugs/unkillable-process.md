@@ -12,7 +12,7 @@
 
 **Cost.** Such a restore ends one thread of the daemon.
 
-**Attempts to break it.** A reviewer who did not write the fix tried 632 races of a wake, a batch resume and a destroy of a parked sandbox with 54 threads.
+**Attempts to break it.** An independent review tried 632 races of a wake, a batch resume and a destroy of a parked sandbox with 54 threads.
 Nothing panicked, and every jail was freed.
 
 **It has shown again, so a part of it is open.** On 788ccc2, with six cores of a machine at a load of about 200, `TestASandboxEndedWhileWakingLeavesNoProcess` left one thread stopped and traced, after 95 rounds.
@@ -23,6 +23,6 @@ Each tries up to 5,000 times, and showed within 1,600 in every run, on a busy ma
 
 - `TestAProcessThatIsKilledWhileItClonesCanExit`. The kill comes after `Scratch.finish` has heard of a clone, and before it has its id. Only `Thread.wait` notes that a thread may be lost, and this error is not from there.
   If all known threads reach their exit before `Close`, they are detached with no error. So the OS thread lives on, and traces the unknown one. That leaves one thread, as in the run above, though nothing proves that it was the cause there.
-  The tracer is now marked as lost after any failed batch of a restore, and the test passes its 5,000 rounds. An independent tester read that change, and ran only that test.
+  The tracer is now marked as lost after any failed batch of a restore, and the test passes its 5,000 rounds. An independent check read that change, and ran only that test.
 - `TestABatchEndsIfItsProcessIsKilled`. The tracer waits for good for a leader that is a zombie, while its clones wait at their exit for the tracer. By reading, the kill comes after `resume` has polled the leader, which is then resumed from its exit.
   With a wait that polls and looks for a zombie, the test passed. That would slow every call, and is not made. This race has not been seen on a whole host.

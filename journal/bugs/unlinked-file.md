@@ -1,6 +1,6 @@
 # An unlinked file keeps a link
 
-**Ids:** KN-31. It is open. **Found by** the authors; the review of 20b9ba7 listed it.
+**Ids:** KN-31. It is open. **Found by** our own tests; the review of 20b9ba7 listed it.
 
 **How it shows.** An inherited file that is open and unlinked keeps a link, and `fchmod` and `getxattr` give odd errors.
 

@@ -1,6 +1,6 @@
 # Input that waits for its reader is taken for an outage
 
-**Ids:** GK-3. An independent tester found it. It is fixed.
+**Ids:** GK-3. An independent check found it. It is fixed.
 
 **How it showed.** A command was to begin reading after 240 s, and was sent 12 MiB. After 180 s Python's `send` raised `Unavailable`, on a healthy cluster.
 Under our Inspect provider, a scorer gave 9 MiB of input and `timeout=220` to a program that never read it. The sample failed with `Unavailable`, and was not scored.
@@ -15,6 +15,6 @@ Under our Inspect provider, a scorer gave 9 MiB of input and `timeout=220` to a 
 
 **Cost.** Input that has waited for a minute takes two connections of its own, beyond `max_connections`. A `send` to a gateway that hangs gives up a minute or two later.
 
-**Attempts to break it.** Another independent tester killed, destroyed, paused and snapshotted beside waiting input, and all of that held. A waiting `send` outlives its client's `close`.
+**Attempts to break it.** Another independent check killed, destroyed, paused and snapshotted beside waiting input, and all of that held. A waiting `send` outlives its client's `close`.
 They found that input could now arrive twice (GL-7). After a lost answer the repeat waited behind its own bytes, and in 20 minutes its key was forgotten.
 A repeat whose key is known no longer waits. `TestSandbox/RepeatedInputDoesNotWaitBehindItself` failed without that. Their case of 20 minutes now passes.

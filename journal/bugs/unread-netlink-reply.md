@@ -11,7 +11,7 @@ If that socket then begins alike and holds exactly as much memory (`SO_MEMINFO`)
 Anything else is still refused by name: a notification, a reply of `sock_diag`, most filtered dumps, and whatever waits behind a reply. That includes an acknowledgement, which is as large as a denial.
 
 **A bug of the first fix.** It emptied the queue once the first reply could be had again. A message behind that which could not was sent back from a port of ours, so its reader might drop it and hang, in the parent too.
-The reviewer of that fix found it. It cannot be kept truly, as no socket can be bound to the kernel's port, so it is refused again, before anything is taken.
+The review of that fix found it. It cannot be kept truly, as no socket can be bound to the kernel's port, so it is refused again, before anything is taken.
 
 **Test.** `keeps_unread_netlink_replies` in `fds/testdata/waiting.py`, which was refused without the fix, and `refuses_a_netlink_reply_that_cannot_be_asked_for_again`.
 `refuses_a_netlink_denial_behind_a_reply` and `refuses_a_netlink_denial_within_a_dump` both failed with the first fix. Two of the sockets that the first test had, a reply with its acknowledgement and two replies, have left it since they are refused.
@@ -19,9 +19,9 @@ Expected to fail: the rows `two netlink replies` and `a netlink reply and its ac
 
 **Cost.** The counters in such a reply are those of the restore. `NetlinkSocket` has a new field. A socket with two unread replies, or a reply and its acknowledgement, is refused, as at 20b9ba7, where the first fix kept most of those.
 
-**Attempts to break it.** A reviewer who did not write the first fix ran each case through a snapshot, a fork, a pause and a park: half-read dumps, glibc's dump of addresses, and three replies of one number, which held. A link asked for by name, with an acknowledgement,
-came from another port, and what `ip` asks was still refused; more requests are guessed since, and those held at a second try. The reviewer also found the bug above, and that a reply of `sock_diag` and a denial are still refused.
-An independent tester tried the second fix through a snapshot, forks, parks and a pause. Eighteen dumps of links, addresses and routes, unread or half read with
+**Attempts to break it.** An independent review ran each case through a snapshot, a fork, a pause and a park: half-read dumps, glibc's dump of addresses, and three replies of one number, which held. A link asked for by name, with an acknowledgement,
+came from another port, and what `ip` asks was still refused; more requests are guessed since, and those held at a second try. The review also found the bug above, and that a reply of `sock_diag` and a denial are still refused.
+An independent check tried the second fix through a snapshot, forks, parks and a pause. Eighteen dumps of links, addresses and routes, unread or half read with
 five sizes of buffer, held, as did two threads in a loop of `getifaddrs`. A reply with its acknowledgement is refused, as is said above.
 Another read the changes to the tests, and ran nothing. Neither test existed at 20b9ba7, so no check of that commit is lost. They ask less than they did of the first fix: a refusal and an unharmed parent, where a fork was wanted.
 Both have a marked test.

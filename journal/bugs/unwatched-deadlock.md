@@ -14,4 +14,4 @@ It now shortens the limit to 2 s, tries until it has caught a restore, and check
 
 **Cost.** A goroutine for each restore.
 
-**Attempts to break it.** Nobody else has tried.
+**Attempts to break it.** No independent check has tried.

@@ -1,6 +1,6 @@
 # `forkyard up` deleted a directory called `env`
 
-**Ids:** TO-6. An independent tester found it.
+**Ids:** TO-6. An independent check found it.
 
 **How it showed.** `forkyard up --dir .` in a project deleted its `env/`, without a word.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** An independent tester reran the first script, whose directory is now refused. A user's file and a link to one were refused and kept, and `up` started again after it was killed. Only a link that led nowhere was replaced.
+**Attempts to break it.** An independent check reran the first script, whose directory is now refused. A user's file and a link to one were refused and kept, and `up` started again after it was killed. Only a link that led nowhere was replaced.

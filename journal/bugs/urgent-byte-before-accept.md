@@ -2,7 +2,7 @@
 
 **Status.** Fixed, and its tests pass: [unread-input.md](../unread-input.md). What follows is the record up to then.
 
-**Ids:** ZC-5. An independent tester found it. db5afb69 has it too.
+**Ids:** ZC-5. An independent check found it. db5afb69 has it too.
 
 **How it shows.** A client sends some bytes, an urgent one, and some more, while its server has not accepted. Left alone, the server reads both runs. After a snapshot it reads the first and then gets `EAGAIN`, in the parent as in the child.
 If the client has also reset the connection, the server sees a clean end in place of the rest and `ECONNRESET`. That breaks P1 and P2.

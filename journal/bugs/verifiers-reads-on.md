@@ -1,6 +1,6 @@
 # Through E2B, verifiers and Inspect scored a program that we had interrupted
 
-**Ids:** TK-11, TK-14, BK-7. Independent testers found them.
+**Ids:** TK-11, TK-14, BK-7. Independent checks found them.
 
 **How it showed.** With etcd away for 12 s, a passing test under `timeout 12` gave `run_program` the exit code 124, and no error. Inspect ran an interrupted command a second time, and scored that.
 
@@ -12,6 +12,6 @@
 
 **Cost.** Such a rollout loses its sandbox at its first fault.
 
-**A bug of the fix.** Inspect takes "sandbox not found" for a timeout, so an independent tester's correct sample was scored as wrong (BK-7). The gateway that has ended a sample now answers its calls with 401, which Inspect neither
+**A bug of the fix.** Inspect takes "sandbox not found" for a timeout, so an independent check's correct sample was scored as wrong (BK-7). The gateway that has ended a sample now answers its calls with 401, which Inspect neither
 repeats nor scores. `test_a_fault_sticks_to_a_frameworks_rollout` failed before. Other gateways, and sandboxes that are lost, were [mended later](lost-sample-through-e2b.md).
-**Attempts to break it.** An independent tester reran both first scripts, which pass. **One thing broke that had worked** (BK-7). To E2B's SDK an ended sandbox is a kind of timeout, so Inspect's second try raised `TimeoutError`. A scorer that takes that for the program's, as is usual, scored a correct sample as wrong in 2 of 2 runs.
+**Attempts to break it.** An independent check reran both first scripts, which pass. **One thing broke that had worked** (BK-7). To E2B's SDK an ended sandbox is a kind of timeout, so Inspect's second try raised `TimeoutError`. A scorer that takes that for the program's, as is usual, scored a correct sample as wrong in 2 of 2 runs.

@@ -13,5 +13,5 @@
 
 **Cost.** A program that has no fallback for `vmsplice` or `SO_ZEROCOPY` fails.
 
-**Attempts to break it.** A reviewer who did not write the fix tried `vmsplice` with high bits in its number and as an x32 call, `SO_ZEROCOPY` on TCP and UDP and with high bits in
+**Attempts to break it.** An independent review tried `vmsplice` with high bits in its number and as an x32 call, `SO_ZEROCOPY` on TCP and UDP and with high bits in
 its level and name, and `AF_ALG` and `AF_XDP` sockets, before and after a fork. All were denied. The daemon's memory was not measured.

@@ -12,4 +12,4 @@
 
 **Cost.** One read and two writes of sysfs at each wake. Where `/sys` is read-only there is no reserve, and so nothing to lend.
 
-**Attempts to break it.** An independent tester filled the disk beside seven kinds of unlinked file, among them 400 with long names, one of 50 MiB and one with 4,000 extents, and parked each sandbox five times, with a pause among those. Four of the seven did not wake at 9cf7d7a. Now all woke with the same bytes, and a write of 4 MiB that itself woke the sandbox got none of the reserve.
+**Attempts to break it.** An independent check filled the disk beside seven kinds of unlinked file, among them 400 with long names, one of 50 MiB and one with 4,000 extents, and parked each sandbox five times, with a pause among those. Four of the seven did not wake at 9cf7d7a. Now all woke with the same bytes, and a write of 4 MiB that itself woke the sandbox got none of the reserve.

@@ -21,7 +21,7 @@ daemon that sleeps until a time of day would then spoil its sandbox at every pre
 **Cost.** Ordinary programs get it too: Redis does, as jemalloc keeps a thread in such a wait, and so may whatever uses `pthread_cond_timedwait` or `sem_timedwait` with the default clock.
 `test/programs` now lets exactly this interruption pass, after a pause of over a second, and compares the output as before. A command can earn `Interrupted` by always waiting for a near time on the wall clock, as some thread pools do, if its trainer pauses it in mid-command. It cannot bring that pause about, except by making its host move it to storage.
 
-**Attempts to break it.** A reviewer who did not write the fix ran the lock as a background job, which is not reported. As a command it held in the check of the promises.
+**Attempts to break it.** An independent review ran the lock as a background job, which is not reported. As a command it held in the check of the promises.
 
 ## Why the rest stays
 **A program that polls the clock.** A time namespace has offsets for `CLOCK_MONOTONIC` and `CLOCK_BOOTTIME` only, so the kernel cannot stop the wall clock for a sandbox. We could put our own code in the vDSO's place.

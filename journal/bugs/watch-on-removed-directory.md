@@ -22,8 +22,8 @@ directories may have had too, and there is no way to open its parent. A wrong gu
 
 **Cost.** One search of the whole disk, at the first capture that meets such a watch.
 
-**Attempts to break it.** A reviewer who did not write the fix tried three nested watched directories that were removed while held by an
+**Attempts to break it.** An independent review tried three nested watched directories that were removed while held by an
 open file, a child's directory, a mapping or a bound socket, and in `/dev/shm` and `/run`. No fork or park was refused, and a watch beside
 them still fired.
 
-The author ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.
+We ran 171 of ZDTM's tests of sockets, pipes, terminals, timers and files through seven kinds of move. None failed for this fix.

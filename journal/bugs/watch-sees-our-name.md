@@ -2,7 +2,7 @@
 
 **Status.** What is left has no cure: [state-the-kernel-hides.md](../state-the-kernel-hides.md). What follows is the record up to then.
 
-**Ids.** CHK-12. It is open. **Found by** the authors' random test.
+**Ids.** CHK-12. It is open. **Found by** our own random test.
 
 **How it showed.** In the random test of descriptors (seed 467093889). A file was open, unlinked, and its name taken by another, as when a log is replaced.
 After a fork, a write to the old file gave a watch on its directory an event named `.forkyard-` and a number.

@@ -13,4 +13,4 @@ E2B's port proxy cannot add to its client's stream, so it ends a connection on w
 
 **Cost.** Two bytes every three seconds. Through E2B, a server that reads nothing for two minutes while its client sends loses the connection.
 
-**Attempts to break it.** A reviewer who did not write the fix read it, and ran nothing against it.
+**Attempts to break it.** An independent review read it, and ran nothing against it.

@@ -1,6 +1,6 @@
 # A janitor with the wrong store lifts the capacity
 
-**Ids:** GO-4. An independent tester found it.
+**Ids:** GO-4. An independent check found it.
 
 **How it showed.** One of two janitors had a slip in its `--store`, and its name came first. With a `--capacity` of 700 MiB on both, snapshots were acknowledged until 1,162 MiB were stored, when the test ended. None was refused.
 That breaks P42.
@@ -14,5 +14,5 @@ By reading, nothing is collected in the background either, though the second jan
 
 **Cost.** `fsck` accepts a copy of the store only once no janitor has the original.
 
-**Attempts to break it.** An independent tester ran janitors with the right store, a copy and an empty one, and `status` named the wrong ones. When a running janitor's store turned wrong, it reported 0 bytes for about 15 s, until it had read the mark; that was seen once.
+**Attempts to break it.** An independent check ran janitors with the right store, a copy and an empty one, and `status` named the wrong ones. When a running janitor's store turned wrong, it reported 0 bytes for about 15 s, until it had read the mark; that was seen once.
 By reading, a wrong store is also measured while a restore of etcd is declared. Neither has a test.

@@ -1,6 +1,6 @@
 # A host with the wrong store acknowledged saves into it
 
-**Ids:** TO-1. An independent tester found it.
+**Ids:** TO-1. An independent check found it.
 
 **How it showed.** One host was restarted with a slip in its store's address. It had the image in its cache, looked healthy, and acknowledged a pause. The collector then deleted the sandbox's earlier save,
 and once the flag was corrected the sandbox was `Corrupt`.
@@ -14,5 +14,5 @@ and takes no sandboxes. It looks again every second, so an `fsck` that accepts a
 
 **Cost.** Two more reads of etcd when a host starts. On a copy of the store that lacks the latest mark, hosts wait for `fsck`, where only collection did. A copy that has the latest mark passes for the store.
 
-**Attempts to break it.** An independent tester reran the first script, which passes. Beside a host with the wrong store, 195 rounds of snapshot, pause, resume, rollback and fork, 42 imports and 61 collections all succeeded.
+**Attempts to break it.** An independent check reran the first script, which passes. Beside a host with the wrong store, 195 rounds of snapshot, pause, resume, rollback and fork, 42 imports and 61 collections all succeeded.
 With the store put back to an older copy, `fsck` named what was missing, and once that was deleted a second one let the host in. Nothing broke it.

@@ -21,5 +21,5 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [One host before the pager](performance-before-the-pager.md)
 - [Runs of the checks](promise-runs.md)
 - [What broke each promise at 20b9ba7](promises-at-20b9ba7.md)
-- [The soak, and what a second reader found](soak-and-review.md)
+- [The soak, and what a second review found](soak-and-review.md)
 - [A million sandboxes on three etcd members](three-members.md)

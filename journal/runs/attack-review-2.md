@@ -1,7 +1,7 @@
 # Second attack review: changed tests, the pager, stubs, eth0 and tokens
 
-An independent review of the work since 966944a, by somebody who wrote none of it. It had about half an hour, so it is not exhaustive.
-The reviewer did write three of the fixes below (fc51381, 43ad434, 314fb96). Those were checked against the attacks, and have no regression tests.
+An independent review of the work since 966944a. It had about half an hour, so it is not exhaustive.
+The review did write three of the fixes below (fc51381, 43ad434, 314fb96). Those were checked against the attacks, and have no regression tests.
 
 **No escape, no read of another sandbox's data and no wrong byte was found. Three ways for one sandbox to kill its host were found, and are fixed.**
 A sandbox can still hold many times its memory limit (finding 6). *Since then that has been narrowed ([memory-limit.md](../memory-limit.md)), and findings 1 to 3 have tests.*

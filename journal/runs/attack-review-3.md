@@ -1,6 +1,6 @@
 # Third attack review: builds, ports, reused disks, `/dev` and deltas
 
-An independent review of the work from fad3d7c to a821091, by somebody who wrote none of it, the fixes included. It had under an hour, so it is not exhaustive.
+An independent review of the work from fad3d7c to a821091, and independent of its fixes too. It had under an hour, so it is not exhaustive.
 Attacks ran on 95cd327 unless it says otherwise, with `forkyard up`, two hosts and Linux 7.3, mostly once each. Linux 6.12 was not tried.
 
 **No escape, no read of another sandbox's data and no wrong byte was found. One sandbox could cut a gateway off from a whole host, which is fixed.

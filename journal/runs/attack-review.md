@@ -1,6 +1,6 @@
 # Attack review
 
-Made by somebody who wrote none of the code, from commit 9257a3b: first by reading `jail`, `sandbox`, `process`, `tracee`,
+Made by an independent review, from commit 9257a3b: first by reading `jail`, `sandbox`, `process`, `tracee`,
 `disk`, `image`, `host`, `wire` and the E2B layer, then by attacking local clusters. It is about Forkyard's own logic. No
 kernel bug was looked for. Tests are in `test/attack` unless a package is named.
 
@@ -45,7 +45,7 @@ Read only: forged process state (no API takes one, and `process` has its own tes
 file, which holds only bytes of that process's own past. Not covered: cgroup v2, lazyfs's request handling, the peer cache, the
 console. What stays open is under "Not defended" in [security.md](../../docs/security.md).
 
-## Two tests that their author had changed
+## Two tests that had been changed
 **TerminalSurvives** is as strict. It expects the same bytes and exit code, and the size still comes from `stty` in a child.
 
 **The ceiling test was weaker, and hid a wrong answer.** Under a cgroup that was frozen and thawed, `dd if=/dev/zero bs=8M
@@ -68,7 +68,7 @@ The fence's freeze is not mended: the warden thaws it, and knows nothing of thre
 TestOffendersHarmNoNeighbour runs a memory hog, a disk filler, a fork bomb, a spinner on every core and an output flood on each
 of two hosts, beside the smoke profile. Each offender gets its error every time, and every answer is right. The disk filler's
 first check was wrong: after `ENOSPC`, one write of 8 MiB once found room. It now demands `ENOSPC`, and that 32 MiB be refused.
-A second reader found that neither version bounded what the disk had taken, so it now also checks that the file is within 1 MiB
+A second review found that neither version bounded what the disk had taken, so it now also checks that the file is within 1 MiB
 over the limit (it was 256.17 MiB in 74 of 74 fills). Why the 8 MiB found room is not known.
 
     go test ./test/attack -run '^$' -bench Neighbours -benchtime 1x

@@ -1,6 +1,6 @@
 # An independent check of the cures
 
-The check wrote none of the code. It ran `make promises`, tried the newest changes with real programs, and compared the changed tests with the old ones.
+The check was independent of the work on the code. It ran `make promises`, tried the newest changes with real programs, and compared the changed tests with the old ones.
 
 **`make promises` did not run whole, and so is still owed on this code.** 28 of its 42 scenes ran, in three parts that were each cut short. They showed no wrong byte and no lost save, and broke eight promises.
 The trials found two new kinds of wrong answer, which are now KN-30 (class B) and CHK-22.

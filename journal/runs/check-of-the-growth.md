@@ -1,6 +1,6 @@
 # An independent check of /proc's text, alarms, group records and the rest
 
-The check wrote none of the code. It found five differences, three of them new wrong answers. Those three have ended.
+The check was independent of the work on the code. It found five differences, three of them new wrong answers. Those three have ended.
 
 ## What the trials found
 Scripts ran outside a sandbox, in one that was left alone, and in one that was forked or paused about every second.
@@ -11,7 +11,7 @@ Scripts ran outside a sandbox, in one that was left alone, and in one that was f
 | CK-2 | A program that read its own `maps` by pid was shown a buffer of the stub, and got `SIGSEGV` there. | The same |
 | CK-3 | With alarms put off, `timeout 2 sleep 3` exited with 0, and `alarm(2)` missed `sleep(5)`. That was 6 of 9 tries on a busy host, and none outside. | [The delay was taken out](../own-timers.md). Not tried again. |
 | CK-4 | After a capture, `pthread_cancel` of a thread in a half-done `recv(MSG_WAITALL)` skips its cleanup handlers, if it was built with `-fexceptions`. We infer that the stub cannot be unwound. Older builds were not tried. | Open |
-| CK-5 | 4 of 15 pauses by label with a short deadline blamed a healthy etcd, in place of naming the unsaved. | Fixed by its author. Not tried again. |
+| CK-5 | 4 of 15 pauses by label with a short deadline blamed a healthy etcd, in place of naming the unsaved. | Fixed. Not tried again. |
 
 Smaller, and left: a copy of `/proc`'s text is open for writing by `F_GETFL`, and gives `epoll` no first event. After a fork its `fstat` differs from its path's `stat`.
 A `recv` under `SO_RCVLOWAT` that a capture has met returns only the minimum.

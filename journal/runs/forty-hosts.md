@@ -66,4 +66,4 @@ On the same cluster, afterwards: `faults record --duration 235s --groups 16 --be
 Beside those we cut off two machines of hosts for 40 s each, every etcd member in turn, and a gateway.
 
 `faults check` found **no violation in 68,104 calls,** with 28 losses and 222 interrupted commands. The eight failovers took 12.8 to 16.2 s. The load was light, and no machine lost power.
-The author of the stream ran this, so it is no independent check. The record was not kept: it was too large for our last fetch, which we saw only after the machines had gone.
+This was run as part of the work on the stream, so it is no independent check. The record was not kept: it was too large for our last fetch, which we saw only after the machines had gone.

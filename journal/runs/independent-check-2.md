@@ -1,6 +1,6 @@
 # An independent check after the pager and the policy were rewritten
 
-The checker wrote none of the system. It recorded what clients sent and got back on sixteen machines while every role failed under load,
+The check was independent of the work on the system. It recorded what clients sent and got back on sixteen machines while every role failed under load,
 and held the record against the promises.
 
 **On the final commit, 6ebe8ca, the five promises held for 30 minutes and 146 faults, and no outage was scored. The run still failed the checker:
@@ -45,7 +45,7 @@ All of etcd was away three times, for 35 to 45 s: without power, frozen and cut 
 Hosts offloaded memory at least 3,398 times; their counters begin again at each restart.
 
 ## The promises in run 3
-They are from the brief, the README, [promises.md](../../docs/promises.md), [operations.md](../../docs/operations.md) and the SDK's README.
+They are from the project's goals, the README, [promises.md](../../docs/promises.md), [operations.md](../../docs/operations.md) and the SDK's README.
 
 | Promise | Verdict | Evidence |
 |---|---|---|

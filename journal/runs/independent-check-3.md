@@ -1,6 +1,6 @@
 # A third independent check: deltas, reused disks and lazy pauses
 
-The checker wrote none of the system. It recorded what clients sent and got back on sixteen machines while every role failed under load,
+The check was independent of the work on the system. It recorded what clients sent and got back on sixteen machines while every role failed under load,
 and held the record against the promises.
 
 **At 289b5a7 the five promises held for 32 minutes and 156 faults, and no outage was scored. The run still failed the checker, with 20 violations of progress:**
@@ -34,7 +34,7 @@ All of etcd was away three times, for 35 to 40 s, and all storage three times, f
 Two more faults were planned and did not happen. Hosts offloaded at least 829 times; their counters begin again at each restart.
 
 ## The promises in the final run
-They are from the brief, the README, [promises.md](../../docs/promises.md) and the SDK's README.
+They are from the project's goals, the README, [promises.md](../../docs/promises.md) and the SDK's README.
 
 | Promise | Verdict | Evidence |
 |---|---|---|

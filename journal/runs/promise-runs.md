@@ -1,7 +1,7 @@
 # Runs of the checks
 
 ## The numbered promises
-[The list](../../test/promises/list.md) numbers every promise of the brief and the documents. [`make promises`](../../test/promises/README.md) is a second client and checker, which shares only the rig
+[The list](../../test/promises/list.md) numbers every promise of the project's goals and the documents. [`make promises`](../../test/promises/README.md) is a second client and checker, which shares only the rig
 with `make faults`. Every run is listed, with each promise that it found broken.
 "Held" means only that no recorded call broke a promise.
 
@@ -20,7 +20,7 @@ with `make faults`. Every run is listed, with each promise that it found broken.
 | 700839f | 15757 | 7 new | 462 | 12 | 14,505 | P2 and P9 (KN-19), P2 and P92 (KN-21), P12 and P56 (KN-4), P32 (DSK-11, and a park's damaged scratch, which gave `Corrupt`), P49, P50 and P59 (PR-13), P53 (KN-8), P58 (KN-23), P62 (SEC-13), P70 and P92 (KN-12), P92 (KN-15) |
 | b8b376e | 981077 | all 42 | 2,828 | 143 | 62,794 | P2 and P9 (KN-19), P2 and P92 (KN-21), P12 and P56 (KN-4: a debugger and a netlink reply), P31 (PR-10: 21.1 s), P52 and P53 (RS-3), P70 and P92 (KN-12), P92 (KN-6, KN-15). That commit lacks the later fixes of most of these. **P56 and P82 for a new bug,** CHK-19. P2 and P9 once through **a mistake in a program of the check,** whose shell ended its stopped job. **P52 and P53 four times more, unexplained;** see below. |
 | 4d1d44d | 23716 | 3 | 225 | 5 | 5,593 | P1, P5, P18 and P20 (RS-3: programs read `EIO`, though none was scored), P2 and P9 (KN-19, before its fix), P70 and P92 (KN-12) |
-| c2fb212 | 124355 | 11, with the programs | 413 | 19 | 23,280 | P1 (RS-3: a program read `EIO`, and was `Interrupted`), P22 (CHK-7), P70 and P92 (KN-12). None is new. The check was unchanged, but one of the system's authors started this run and named the bugs. |
+| c2fb212 | 124355 | 11, with the programs | 413 | 19 | 23,280 | P1 (RS-3: a program read `EIO`, and was `Interrupted`), P22 (CHK-7), P70 and P92 (KN-12). None is new. The check was unchanged, but this run and the naming of its bugs were not independent. |
 | 134a32f | 958918 | all 42 | 1,990 | 142 | 74,385 | P1 (RS-3: a program read `EIO`, and was `Interrupted`), P12 and P56 (KN-4: a debugger), P70 and P92 (KN-12). None is new. |
 | 8c4e5a2 | 417263 | all 42 | 1,772 | 144 | 81,860 | P1 (RS-3: a program read `EIO`, and was `Interrupted`), P12 and P56 (KN-4: a debugger), P22 (CHK-7), P70 and P92 (KN-12). **P92 for a new form of KN-6** (BL-8), seen once: a lone thread's first write gave `EINTR` during an outage of the store, and its command was `Interrupted`. Its cause was not found. **P56 for a read that was `Interrupted`** after a disk had failed, which KN-2's fix intends and the check did not yet allow; see below. |
 | 4cffd5c | 365173 | all 42 | 2,088 | 145 | 67,038 | P1 and P2 (RS-3: two programs read `EIO`, and were `Interrupted`), P12 and P56 (KN-4: a debugger), P22 (CHK-7), P70 and P92 (KN-12). None is new. P56 twice more for a read that was `Interrupted`, through **a mistake in the check**; see below. |
@@ -34,7 +34,7 @@ with `make faults`. Every run is listed, with each promise that it found broken.
 
 Ten scenes and twenty programs were added for the bugs that the first 25 scenes missed, and the runs of 20b9ba7 show that they catch them. The bug behind a finding is inferred from the
 program and the error. **The scenes for MEM-3 and HO-3 did not show those bugs on 20b9ba7,** and MEM-7 and MEM-8 could not be told from MEM-1 there. Only their own tests hold them.
-A second reader found the first 25 scenes and the wording of the 80 promises unchanged, and two of the new scenes less strict than their first drafts: that of P83 checked an exit code where it had checked
+A second review found the first 25 scenes and the wording of the 80 promises unchanged, and two of the new scenes less strict than their first drafts: that of P83 checked an exit code where it had checked
 3,000 lines of output, and the flood was 160 commands where it had been 15 s. After seed 87676, each asks for both. Seven more scenes and thirteen programs came then, for the bugs that were still open.
 
 From seed 240028 on, the rig had 7 cores of a shared machine with 32, at a load of 60 to 235. Seed 240028 also shared those cores with two other runs, and one of its two slow failovers
@@ -47,11 +47,11 @@ The new scenes did not show KN-3, KN-13, PR-9, RS-6, DSK-8, DSK-9 or the `splice
 
 With seed 958918 the rig shared its 8 cores with a second cluster, and the machine's load was 50 to 140. One read from cold caches ran out of its 9 s with no fault under way, and was not judged.
 A janitor that was started during an outage of the store gave up after its minute, and was started again. Three failovers beside an outage took 23 to 44 s, and at most 16.5 s with all services up.
-**The check missed bugs that an independent tester found on the same commit with other programs:** none of its own holds a robust mutex in a mapped file (TC-3), passes a second flag with `MSG_WAITALL` (TC-1),
+**The check missed bugs that an independent check found on the same commit with other programs:** none of its own holds a robust mutex in a mapped file (TC-3), passes a second flag with `MSG_WAITALL` (TC-1),
 waits in a child for a command that ended in its parent (TC-2), or sends through a forwarded port (TC-7).
 
 **A read that is `Interrupted` does not break P56,** which forbids `Uncapturable`, `Invalid`, `Incompatible` and a sandbox's own limits for a fault of ours. The check allowed that error to no read, as no read gave it at 20b9ba7.
-Somebody who wrote none of the system replaced that rule: a fault must have come since the sandbox's last command, the next command must be `Interrupted` too, and the file is read again and judged. Two more falsified records must be caught.
+An independent review replaced that rule: a fault must have come since the sandbox's last command, the next command must be `Interrupted` too, and the file is read again and judged. Two more falsified records must be caught.
 Of the two reads of seed 365173, one was made during an outage of the store. The other followed a rollback to a snapshot from just after one, whose parent's next command was `Interrupted` too.
 With that seed the rig shared its 10 cores with the other long suites, at a load of 20 to 225. A janitor that was started during an outage of the store again gave up after its minute. Failovers took at most 17.1 s with all services up.
 
@@ -197,10 +197,10 @@ with its rollouts that were correct and lost. Losses here leave out those that o
 `make model` passed beside run 32: 5,238,924 states, 10,002 seeds, 243 planned crashes, and all 13 and 17 planted bugs caught. It passed again on 812cb9d.
 
 - (q) So many rigs had left under 2% of the disk free, at which Ceph's monitors exit. They now go on to 1%. A rig needs about 5 GB.
-- (r) The patch now follows the code. A second reader found it as strict.
+- (r) The patch now follows the code. A second review found it as strict.
 - (s) The benchmark destroyed lost rollouts a millisecond before it paused all by label, and counted their `NotFound` as a failure. The benchmark was
   fixed, and the test is unchanged. A trainer can meet the same: a pause by label fails for a sandbox that is destroyed meanwhile, and pauses the rest.
-- The second reader of the main job's checks found one loose end: after an acknowledged pause, and until a resume names the host, any host's earlier fault excuses a loss.
+- The second review of the main job's checks found one loose end: after an acknowledged pause, and until a resume names the host, any host's earlier fault excuses a loss.
 
 ### On twelve machines
 Four ran Ceph, three of those etcd too; two ran a gateway and a janitor, five a host of 3 GiB, and one the workload. They had one or two AMD
@@ -241,7 +241,7 @@ Before these, on one host without faults: three runs were clean (seeds 669157, 1
 - Twice a host logged that a sandbox was thawed before all its threads were caught. No answer showed it. A cause has since been [found and fixed](../ceiling.md#a-stall-in-the-middle-of-a-cure).
 - With a host cut off and the others crowded, steps of large tasks took 14 s. The checker bounds a call only by three minutes.
 
-**A further run** was by somebody who wrote none of the system, on the same layout with ten groups and the witness.
+**A further run** was independent too, on the same layout with ten groups and the witness.
 
 | Commit | Seed | Minutes | Faults | Calls | Losses | Result |
 |---|---|---|---|---|---|---|
@@ -252,7 +252,7 @@ A second host lost power while a storage machine was cut off, and at the end all
 etcd alone. No clock was set, no machine destroyed and no failover timed.
 
 ### On sixteen machines, beside the benchmark
-These were again by somebody who wrote none of the system. Three machines ran etcd, four Ceph, two a gateway and a janitor, six a host, and
+These were again independent. Three machines ran etcd, four Ceph, two a gateway and a janitor, six a host, and
 one the workload. They had one to four AMD cores. Two hosts had 2 GiB and four 1.5; in the first run, 3 and 2. `smoke` and `weight` ran again and again, with three tasks:
 
     faults record --duration 34m --groups 8 --bench smoke,weight --witness IP
@@ -283,7 +283,7 @@ hosts, of which one lost power in the first run and one in the fourth. The store
 The paused sandboxes that the workload puts aside inherit a wave's label, so preemptions resume them: only its snapshots lay untouched for the whole run.
 
 ### On fifteen machines, with every failover timed
-These are the latest runs, by somebody who wrote none of the system. Three machines ran etcd (1 core each), four Ceph (3), two a gateway and a janitor (2),
+These are the latest runs, and were independent. Three machines ran etcd (1 core each), four Ceph (3), two a gateway and a janitor (2),
 five a host of 2 GiB (3) and one the workload (2): AMD EPYC virtual machines with Linux 7.3. The command is the one above. Hosts' process names were
 relayed to the witness as well. Minutes are those with faults, and a fault counts once for each machine. **Every run failed the checker**; none had a wrong byte or a leak.
 
@@ -369,7 +369,7 @@ were told after 29 and 39 s. Power loss dropped unsynced writes of etcd and of t
 - (b) A fork or resume on a host that is dead or unknown said `NotFound`, as if the sandbox were gone. It now says `Invalid`.
 - (i) The term went from 6 s to 5 s; see [the journal](../fencing.md).
 
-**Changes to the test, and their review.** A second reviewer, who wrote neither the system nor the test, read each change
+**Changes to the test, and their review.** A second review, independent of both the system and the test, read each change
 that followed a failure.
 
 | | Change | Was the test wrong? | Is it as strict? |
@@ -384,7 +384,7 @@ that followed a failure.
 | (g) | Plant 3 also lengthens the term that it ignores. | Yes: no copies had overlapped, so there was nothing to catch. | The checker is unchanged, but the plant is cruder. A unit test now has it catch an overlap of 0.6 s. No plant shows that a missing margin alone is caught. |
 | (j) | CI left out `TestFailover`. | No. | Now it is: it is back, with its 20 s. |
 
-Every later change to an existing test, checker or rig (dd4049f to f2e1752) was read by somebody who wrote none of them. Those not listed
+Every later change to an existing test, checker or rig (dd4049f to f2e1752) was read by an independent review. Those not listed
 only add cases or follow a signature.
 
 | Change | Was the test wrong? | Is it as strict? |
@@ -412,7 +412,7 @@ only add cases or follow a signature.
 | The rig's kill aborts the mount of a lazyfs that cannot die (f33ec14). | Yes: its kill stands for a machine's death. The hang itself was the system's (x). | In its assertions, yes. But `make faults` can no longer show (x) after a warden's death; a test in `internal/host/warden` does. |
 | `WakesForItsTimers` sleeps in a loop (fde75dd). | Yes: its program had ended if parking took over 3 s. | Yes: it still needs a wake with no call, and a whole sleep. |
 
-(l) The rig crashed when told to damage the cache of a host that had none yet. It now waits for one. A second reviewer found that as
+(l) The rig crashed when told to damage the cache of a host that had none yet. It now waits for one. A second review found that as
 strict, and noted that the rig did not check that it damaged anything. It now does.
 
 (n) During run 17 the machine's wall clock gained about 131 s on its monotonic clock. Heartbeats carry the one and calls the other, so every later beat

@@ -1,4 +1,4 @@
-# The soak, and what a second reader found
+# The soak, and what a second review found
 
 ## The soak
 `go test ./test/soak -v -timeout 2h -soak 20m`; CI runs 10 s. Two hosts of 2 GiB, on a shared machine of 32 cores whose
@@ -43,7 +43,7 @@ One sandbox that wanted more than its host's ceiling, but less than its own limi
 - **Pauses and resumes note their key in the record**, so a late duplicate undoes no later call. Only the last of each is kept.
 
 ## A second reading, of everything below the host
-One reader who had written none of it read `sandbox`, `process`, `jail`, `tracee`, `disk`, `lazyfs`, `image`, `warden` and their
+An independent review read `sandbox`, `process`, `jail`, `tracee`, `disk`, `lazyfs`, `image`, `warden` and their
 small neighbours, at 8940058. Each of these has a test that failed first. Most lay where two features meet, each tested alone.
 
 | What happened | Why | Now |
@@ -77,7 +77,7 @@ Half an hour passed at b1ccfb1, on a shared VM of 8 cores: 4,048 lives. The daem
 to its bound. It is now a fixed table of 2 MiB, in which a new hash takes the slot of an old one.
 
 ## A reading of the upper half
-Somebody who wrote none of it read everything from `ledger` up to the SDKs, against rules 1 to 8. The protocol held. The bugs were at its
+An independent review read everything from `ledger` up to the SDKs, against rules 1 to 8. The protocol held. The bugs were at its
 edges, where a call is repeated or overtaken. Each has a test that failed first; most are in `internal/gateway/gateway_test.go`, whose hosts only keep records.
 
 | What went wrong | Why |
