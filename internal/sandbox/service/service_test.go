@@ -73,7 +73,8 @@ func (p *program) expect(method, path, body string, status int, part string) {
 
 func TestABrokenAnswerIsAskedForAgainUntilPatienceEnds(t *testing.T) {
 	var asked atomic.Int32
-	breaksTwice := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	breaksTwice := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body) // a close with bytes unread is a reset
 		if asked.Add(1) <= 2 {
 			w.Write([]byte("half"))
 			w.(http.Flusher).Flush()
