@@ -25,7 +25,7 @@ const (
 func checkFitness(ctx context.Context, store kv.Store) error {
 	for try := 0; ; try++ {
 		space, err := inspect(ctx, store, tryTimeout(try))
-		if errors.Is(err, ErrDenied) {
+		if errors.Is(err, ErrDenied) || errors.Is(err, kv.ErrRejected) {
 			return err
 		} else if err == nil {
 			return judge(space)
@@ -45,12 +45,12 @@ func inspect(ctx context.Context, store kv.Store, timeout time.Duration) (kv.Spa
 	} else if err != nil {
 		return space, err
 	}
-	// etcd also checks the rights for a branch that is not taken. Any other failure is left for the first real transaction to meet.
+	// etcd also checks the rights for a branch that is not taken.
 	_, err = store.Txn(ctx, kv.Txn{Else: []kv.Op{kv.Prefix(keySpace).Count(), kv.Delete(keySpace)}})
 	if errors.Is(err, ErrDenied) {
 		return space, fmt.Errorf("%w; %s readwrite on the prefix %s", err, remedy, keySpace)
 	}
-	return space, nil
+	return space, err
 }
 
 func judge(space kv.Space) error {
