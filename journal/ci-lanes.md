@@ -33,7 +33,7 @@ A fixed bug's test joins CI when its mark is removed, with no second marker to f
 | `AllowanceEndsWithTheCopies`: its minute passed, twice | The test's. Thirty children take 300,000 faults under the race detector, and a lane has three cores for that and two other tests. It now has the two minutes of any call. |
 
 ## Result
-`.ci/run` passed on a0294e41 in 23 min 58 s, in a fresh clone on 32 idle cores with warm caches of tools. Preparing took 2 minutes, and the longest lane 9.
+`.ci/run` passed on a0294e41 in 23 min 58 s, in a fresh clone on 32 idle cores with warm caches of tools. Preparing took 2 minutes, and the longest lane 9. `make quick` took 83 s there, and `make test` 10.5 minutes.
 That is one run; `make quick` and `make test` then passed too. The thinnest margin that we saw is `AllowanceEndsWithTheCopies`: 93 s, most of it in one call that may take 120. Alone it takes about 30, so `TestSandbox` wants more than three cores.
 
 ## With the first speed work
