@@ -29,3 +29,15 @@ Both had 248 correct rollouts, no wrong answer and no `Interrupted`. The prototy
 **What the cap misses.** Cgroup v1 does not charge background write-back. During the rollouts that was 12 MiB on the fast disk, and 1.1 GiB of 18.9 on the slow one.
 While tasks were prepared it was over 5 GiB. A change that moves writes into the page cache would seem to gain, so read `device_written_mib` beside `written_mib`.
 Reads and writes are also capped apart, where a real disk may share one budget.
+
+## Using it
+`scripts/host-rig.sh` runs a quarter of `weight` in five minutes, at the full load for each core: 12 tasks, 8 cores, hosts of 4.5 GiB, a directory as the store, and no probes.
+It needs root and cgroup v1, and compares builds; it meets no gate.
+
+    scripts/host-rig.sh prepare
+    scripts/host-rig.sh floor 7                     # once for each seed and machine
+    BINARY=old/forkyard scripts/host-rig.sh slow 7  # a disk of 160 MiB/s each way; or `fast`
+    python3 scripts/host_timeline.py LOGS
+
+On 32 cores, `CORES=0-31 TASKS=24 INTERVAL=1s FASTER=2 MEMORY=8704MiB` gives the full load for half as long.
+A run prints JSON. `times_the_floor` is the worst group's wait over the floor's, and `rollouts` and `phases` have disk and CPU use. Cgroup v1 neither counts nor caps background write-back.

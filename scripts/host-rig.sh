@@ -1,5 +1,5 @@
 #!/bin/bash
-# The main job at a quarter of its size, with the full job's load on each core. docs/bench.md describes the report.
+# The main job at a quarter of its size, with the full job's load on each core. journal/host-rig.md describes the report.
 # Needs root, cgroup v1, 8 idle cores, 32 GiB of memory and 25 GB of free disk.
 #
 #   scripts/host-rig.sh all [SEED]    all of the steps below, in turn
