@@ -3,9 +3,9 @@ package janitor
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
@@ -61,7 +61,7 @@ func TestAnOutageOfEtcdUsesUpNoLife(t *testing.T) {
 }
 
 func TestAFullEtcdUsesUpNoLife(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd := &link{Store: kvtest.New()}
 		j := newJanitor(t, etcd, newBucket())
 		j.clock = newClock(j.members, time.Now)

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
@@ -26,7 +26,7 @@ type skewed struct {
 }
 
 func runSkewed(t *testing.T, test func(*testing.T, *skewed)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		s := &skewed{t: t, etcd: kvtest.New(), bucket: newBucket()}
 		y := newYard(t, s.etcd, s.bucket)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -75,7 +76,7 @@ func (r *restorable) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 
 func TestARestoreEndsACollection(t *testing.T) {
 	for _, accepted := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			memory, store := kvtest.New(), newBucket()
 			etcd := &restorable{Store: memory}
 			y := newYard(t, etcd, store)
@@ -121,7 +122,7 @@ func (a absent) Delete(ctx context.Context, name string) error {
 }
 
 func TestNoDeletionOutlastsAnEtcdThatMayHaveBeenRestored(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd, store := kvtest.New(), newBucket()
 		y := newYard(t, etcd, store)
 		y.remove(y.snapshot("garbage", y.image, map[string][]byte{"file": noise(1, 10<<10)}))
@@ -135,7 +136,7 @@ func TestNoDeletionOutlastsAnEtcdThatMayHaveBeenRestored(t *testing.T) {
 }
 
 func TestAJanitorWithTheWrongStoreNeitherMeasuresNorCollects(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd, store := kvtest.New(), newBucket()
 		y := newYard(t, etcd, store)
 		garbage := y.snapshot("garbage", y.image, map[string][]byte{"file": noise(1, 10<<10)})

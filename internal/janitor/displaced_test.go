@@ -5,13 +5,13 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -20,7 +20,7 @@ import (
 // All hosts stop for a night, or die. The janitor either stays or stops too, as with `forkyard up`.
 func TestWhatIsNotRunningOutlivesItsTimeByADay(t *testing.T) {
 	for _, janitorStays := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ctx, etcd, store := t.Context(), kvtest.New(), newBucket()
 			y := newYard(t, etcd, store)
 			t.Cleanup(func() { time.Sleep(time.Minute) })

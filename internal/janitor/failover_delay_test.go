@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -64,7 +64,7 @@ func (l tardyEtcd) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 func TestASlowEtcdDelaysFailoverOnlyALittle(t *testing.T) {
 	for _, lag := range []time.Duration{450 * time.Millisecond, 550 * time.Millisecond, 900 * time.Millisecond} { // the first is the control
 		t.Run(fmt.Sprint(lag), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				etcd, ctx := kvtest.New(), t.Context()
 				f, slow := &fleet{truth: must(ledger.OpenStore(ctx, etcd))}, tardyEtcd{etcd, lag}
 				for _, name := range []string{"a", "b", "c", "d", "e"} {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -45,7 +45,7 @@ type fleet struct {
 }
 
 func runFleet(t *testing.T, hosts int, test func(*testing.T, *fleet)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd, ctx := kvtest.New(), t.Context()
 		f := &fleet{truth: must(ledger.OpenStore(ctx, etcd)), links: []*link{{Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}, {Store: etcd}}[:hosts+1]}
 		for i, name := range []string{"a", "b", "c", "d", "e"}[:hosts] {

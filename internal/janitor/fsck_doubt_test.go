@@ -4,10 +4,10 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -29,7 +29,7 @@ func (f *forgetful) Get(ctx context.Context, name string, off, n int64) ([]byte,
 }
 
 func TestFsckDoesNotReportAMomentOfNoSuchKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := &forgetful{bucket: newBucket()}
 		y := newYard(t, kvtest.New(), store)
 		y.chunks = func() (snapshot.Reader, error) { return direct{store.bucket}, nil }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -63,7 +63,7 @@ func (b leavingBucket) Put(ctx context.Context, name string, data []byte) error 
 }
 
 func TestACollectionThatHasSweptDoesNotWaitOutAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd, store := kvtest.New(), newBucket()
 		y := newYard(t, etcd, store)
 		setUp := y.snapshot("setup", y.image, map[string][]byte{"own": noise(1, 40<<10), "build": noise(2, 400<<10)})

@@ -21,6 +21,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -325,7 +326,7 @@ func simulate(t *testing.T, seed uint64, faults float64, crash *crash, lives ...
 		testimony: newTestimony(), longest: map[string]int{}, counts: map[string]int{},
 	}
 	cryptotest.SetGlobalRandom(t, seed)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w.t, w.truth = t, must(ledger.OpenStore(t.Context(), w.etcd))
 		defer w.truth.Close()
 		w.importImage()

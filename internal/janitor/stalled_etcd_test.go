@@ -7,9 +7,9 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -33,7 +33,7 @@ func (s *stallingEtcd) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 
 // failoverBeside ends a host as a stall begins, and returns how long after that stall it is fenced. Each transaction takes lag.
 func failoverBeside(t *testing.T, lag, stall time.Duration) (took time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd, ctx := &stallingEtcd{Store: kvtest.New()}, t.Context()
 		f, slow := &fleet{truth: must(ledger.OpenStore(ctx, etcd.Store))}, tardyEtcd{etcd, lag}
 		for _, name := range []string{"a", "b", "c"} {

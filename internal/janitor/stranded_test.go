@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
@@ -34,7 +34,7 @@ func (f *farSide) List(ctx context.Context, prefix string, fn func(blob.Info) er
 }
 
 func TestAJanitorWithoutTheStoreLeavesItsTasksToAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd, store := kvtest.New(), newBucket()
 		y, far := newYard(t, etcd, store), &farSide{bucket: store}
 		garbage := y.snapshot("garbage", y.image, map[string][]byte{"file": noise(1, 10<<10)})

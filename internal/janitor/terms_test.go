@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -23,7 +23,7 @@ func enrol(t *testing.T, etcd kv.Store, store *bucket) (*ledger.Incarnation, *le
 }
 
 func withMarkedStore(t *testing.T, test func(t *testing.T, etcd *kvtest.Memory, store *bucket)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		etcd, store := kvtest.New(), newBucket()
 		must(newJanitor(t, etcd, store).safeRevision(t.Context()))

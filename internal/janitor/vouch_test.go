@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -26,7 +26,7 @@ func (l *lateStore) List(ctx context.Context, prefix string, fn func(blob.Info) 
 }
 
 func TestAJanitorVouchesForEtcdOnlyOnceItHasSeenTheStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := &lateStore{bucket: newBucket()}
 		j := newJanitor(t, kvtest.New(), store)
 		members := must(j.ledger.WatchMembers(t.Context()))

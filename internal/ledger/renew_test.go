@@ -5,10 +5,10 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 )
@@ -80,7 +80,7 @@ func (ts *terms) keep(ctx context.Context, l *Ledger, inc *Incarnation) {
 }
 
 func TestASlowEtcdFreezesNoHost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		etcd := &queued{Store: kvtest.New()}
 		l := must(OpenStore(t.Context(), etcd))
 		inc := must(l.Register(t.Context(), Member{Role: Host}))
@@ -97,7 +97,7 @@ func TestASlowEtcdFreezesNoHost(t *testing.T) {
 
 // These hosts load this etcd as 1,000 load one that takes 9,000 commits a second.
 func TestRenewalsDoNotWaitBehindAPreemption(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const hosts, each, group, cost = 40, 320, 32, 2800 * time.Microsecond
 		etcd := &queued{Store: kvtest.New(), lag: time.Millisecond, cost: cost}
 		ctx, cancel := context.WithCancel(t.Context())

@@ -5,16 +5,17 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/forkyard/forkyard/internal/bubble"
 )
 
 // Every try fails after a second. Then the endpoint that is asked first says nothing, and the others answer.
 func TestAHedgeIsLeftAfterAnOutage(t *testing.T) {
 	for range 20 { // endpoints are picked at random
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			es := &endpoints{all: []*endpoint{{client: &minio.Core{}}, {client: &minio.Core{}}, {client: &minio.Core{}}}}
 			var silent atomic.Pointer[minio.Core]
 			back := time.Now().Add(time.Minute)
@@ -38,7 +39,7 @@ func TestAHedgeIsLeftAfterAnOutage(t *testing.T) {
 // Every try hangs during the outage. After it all endpoints but one say nothing.
 func TestTwoSilentEndpointsDoNotHoldACall(t *testing.T) {
 	for range 40 { // endpoints are picked at random
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			es := &endpoints{all: []*endpoint{{client: &minio.Core{}}, {client: &minio.Core{}}, {client: &minio.Core{}}}}
 			back := time.Now().Add(time.Minute)
 			_, err := call(t.Context(), es, newPace(200*time.Millisecond), 4<<20, func(ctx context.Context, c *minio.Core) (bool, error) {

@@ -3,22 +3,16 @@ package blob
 import (
 	"context"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/time/rate"
-)
 
-// simulate is synctest.Test on one thread. Go 1.26's race detector crashes if two threads run a bubble's due timers at once.
-func simulate(t *testing.T, test func(*testing.T)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, test)
-}
+	"github.com/forkyard/forkyard/internal/bubble"
+)
 
 // A limitedStore is 30 ms away, and refuses what allow does not let through.
 type limitedStore struct {
@@ -52,7 +46,7 @@ func (s *limitedStore) read(ctx context.Context, t *testing.T, p *pace, readers,
 
 func TestHostsSlowDownToWhatTheStoreAllows(t *testing.T) {
 	for _, c := range []struct{ hosts, perSecond int }{{1, 14}, {1, 300}, {20, 280}} {
-		simulate(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			defer time.Sleep(2 * throttleIdle)
 			const readers, times = 64, 10
 			store, began := &limitedStore{allow: rate.NewLimiter(rate.Limit(c.perSecond), c.perSecond/4).Allow}, time.Now()
@@ -71,7 +65,7 @@ func TestHostsSlowDownToWhatTheStoreAllows(t *testing.T) {
 }
 
 func TestAReaderThatWaitsGoesBeforeReadsAhead(t *testing.T) {
-	simulate(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		store, p := &limitedStore{allow: rate.NewLimiter(20, 5).Allow}, newReadPace()
 		go store.read(Optional(t.Context()), t, p, 500, 1)
@@ -83,7 +77,7 @@ func TestAReaderThatWaitsGoesBeforeReadsAhead(t *testing.T) {
 }
 
 func TestTheThrottleIsLiftedSoonAfterAnOutage(t *testing.T) {
-	simulate(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		defer time.Sleep(2 * throttleIdle)
 		const outage = 30 * time.Second
 		began := time.Now()

@@ -6,15 +6,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/forkyard/forkyard/internal/bubble"
 )
 
 // One slow disk lies behind every endpoint, and finishes the writes that their senders have given up.
 func TestASlowDiskIsNotSentMuchTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const writers, each, service = 24, 5, 500 * time.Millisecond
 		es, p := &endpoints{all: []*endpoint{{}, {}, {}}}, newPace(200*time.Millisecond)
 		disk := make(chan struct{}, 1)
@@ -69,7 +70,7 @@ func TestACallFailsOnlyWhenNothingMoves(t *testing.T) {
 		time.Sleep(time.Second) // for the last try to end
 		return count.Load(), err
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		if tries, err := send(t, size); err != nil || tries != 1 {
 			t.Errorf("a slow put took %d tries: %v", tries, err)
 		}
@@ -85,7 +86,7 @@ func TestTheWindowFollowsTheLink(t *testing.T) {
 		perPut      time.Duration
 		least, most int
 	}{{5 * time.Second, leastWindow, leastWindow}, {10 * time.Millisecond, 40, mostWindow}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w, link := &sendWindow{size: firstWindow}, make(chan struct{}, 1)
 			var puts sync.WaitGroup
 			for range 100 {
@@ -128,7 +129,7 @@ func TestAReadGivesUpOnLostTries(t *testing.T) {
 		}
 		return time.Since(began), count.Load()
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newReadPace()
 		p.observe(8 * time.Second)
 		p.hedges = 0
