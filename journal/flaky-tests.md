@@ -286,10 +286,20 @@ All four were faults of the system, and none of those tests has changed.
 
 ## The race detector, in a simulation
 `TestHostsSlowDownToWhatTheStoreAllows` died in CI with a `SIGSEGV` inside `timer.maybeRunChan`, and alone with a failed check of ThreadSanitizer. Go 1.26 runs all timers of a `synctest` bubble
-under one context of the race detector, also from two threads at once. The throttle's three simulations now run on one thread, and passed 36 times. Other `synctest` tests have far fewer timers, but could meet it too.
+under one context of the race detector, also from two threads at once. The throttle's three simulations now run on one thread, and passed 36 times.
+
+Only a goroutine that finds its timer already due runs it itself. We counted those runs with breakpoints on `timer.maybeRunChan.func1` and `timer.modify.func1`, in every package with a bubble but `internal/bench`.
+Sixteen tests of the janitor have them (up to 2,904), five more of `store/blob` (up to 120), one of the ledger (3), and one of `store/pagecache` (1, which cannot collide). The other eleven packages have none.
+No crash came in 1,928 runs of five of them on two busy cores, so the risk is inferred. The janitor's bubbles, those of `store/blob` and the ledger's two of renewals now use `bubble.Test`, which is that guard, under the race detector only.
+The rest keep their threads. No lint rule enforces it.
 
 ## An etcd that was swapped under a reader
 `TestEmptyEtcdDeletesNothing` failed once under the race detector. Eight tests replaced their etcd by writing a field, which the ledger's goroutine that measures space reads. They now use `kvtest.Swappable`.
+
+## A server that closed with a request unread
+`TestABrokenAnswerIsAskedForAgainUntilPatienceEnds` failed in CI with "connection reset by peer", where it wants "unexpected EOF". The test was wrong, and the report true.
+Its server broke off without reading the request's body, which comes in a write of its own, and Linux resets a socket that is closed with bytes unread. The server now reads it first; the checks are the same.
+Side by side on two cores, the old form failed 22 runs of 600 and the new one none.
 
 ## An etcd that lost its port
 `test_a_restore_of_etcd_stops_a_collection` hung once. While its etcd was stopped for the backup, something else took its port, and it exited with "address already in use".
