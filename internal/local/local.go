@@ -66,7 +66,7 @@ func Up(ctx context.Context, config Config, out io.Writer) error {
 	})
 }
 
-// Visit runs a cluster that has no image, for as long as visit takes. It gives up if a role dies.
+// Visit runs a cluster that has no image, for as long as visit takes. It gives up if a role dies, or ctx ends.
 func Visit(ctx context.Context, config Config, visit func(context.Context, *client.Client) error) error {
 	return run(ctx, config, io.Discard, func(ctx context.Context, c cluster) error {
 		yard, err := client.New(c.url, c.key, client.PlainHTTP(), client.AcceptInterrupted()) // a slow machine still works
@@ -241,7 +241,9 @@ func (c cluster) furnish(ctx context.Context, out io.Writer) error {
 	slow := time.AfterFunc(7*time.Second, func() {
 		fmt.Fprintln(out, "Still waiting for the roles. After a crash this takes 15 s; otherwise see DIR/logs.")
 	})
-	err = awaitRoles(ctx, yard, c.hosts)
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	err = awaitRoles(starting, yard, c.hosts)
 	if slow.Stop(); err != nil {
 		return err
 	}
@@ -266,10 +268,11 @@ func (c cluster) furnish(ctx context.Context, out io.Writer) error {
 // awaitRoles returns when each host has one incarnation, and a janitor answers.
 // So after a crash it also waits until the old incarnations are fenced.
 func awaitRoles(ctx context.Context, yard *client.Client, hosts int) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
+	var status *api.StatusResponse // the last answer, as the call that ctx cuts short has none
 	for {
-		status, err := yard.Yard.Status(ctx, &api.StatusRequest{})
+		asked := time.Now()
+		answer, err := yard.Yard.Status(ctx, &api.StatusRequest{})
+		status = cmp.Or(answer, status)
 		incarnations, ready := map[string]int{}, 0
 		for _, host := range status.GetHosts() {
 			incarnations[host.Name]++
@@ -285,7 +288,8 @@ func awaitRoles(ctx context.Context, yard *client.Client, hosts int) error {
 		if ctx.Err() != nil {
 			return errors.Join(fmt.Errorf("%d of %d hosts and %d janitors have started", ready, hosts, status.GetJanitors()), err)
 		}
-		time.Sleep(50 * time.Millisecond)
+		// Each question is several reads of etcd, which on a slow machine must not crowd out the roles' own.
+		time.Sleep(min(max(time.Since(asked), 50*time.Millisecond), time.Second))
 	}
 }
 
