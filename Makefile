@@ -104,7 +104,7 @@ kubernetes: release minio
 	PATH=$(CURDIR)/.cache/kubernetes/bin:$(CURDIR)/.cache/helm/bin:$(CURDIR)/.cache/minio/bin:$$PATH test/kubernetes/run.sh dist
 
 helm:
-	@scripts/install.sh conda $(CURDIR)/.cache/helm helm kubernetes-helm
+	@scripts/install.sh conda $(CURDIR)/.cache/helm helm kubernetes-helm=4.2.0
 
 # The random tests of memory, of files, and of descriptors and process trees, on fresh seeds. `make test` has a short form of each.
 RANDOM_FOR ?= 20m
@@ -162,7 +162,7 @@ linter:
 	@scripts/install.sh go $(TOOLS) $(GOLANGCI_LINT)
 
 minio:
-	@scripts/install.sh conda $(CURDIR)/.cache/minio minio minio-server
+	@scripts/install.sh conda $(CURDIR)/.cache/minio minio minio-server=2025.01.20.14.49.07
 
 venv: $(VENV)/ready $(VENV)/wheels/ready
 
