@@ -194,11 +194,16 @@ class Cluster:
     def close(self):
         self.cleanup.close()
 
-    def volume(self, name, mib, options="discard"):
+    def volume(self, name, mib, options="discard", in_memory=False):
         """Puts a part of the cluster's directory on a file system that only this process and its children see."""
         control(libc.unshare(CLONE_NEWNS), 0)
         sh("mount --make-rprivate /")
-        volume = Volume(self.top / f"{time.monotonic_ns()}.image", self.dir / name, mib, options)
+        images = self.top
+        if in_memory:
+            images = Path(tempfile.mkdtemp(dir=self.top))
+            sh(f'mount -t tmpfs -o size={mib}M images "$1"', images)
+            self.cleanup.callback(sh, 'umount --lazy "$1"', images)
+        volume = Volume(images / f"{time.monotonic_ns()}.image", self.dir / name, mib, options)
         return self.cleanup.enter_context(contextlib.closing(volume))
 
     def own_network(self, address):

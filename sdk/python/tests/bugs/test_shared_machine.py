@@ -113,7 +113,10 @@ def test_a_fork_bomb_does_not_hold_up_calls_to_its_sandbox(cluster):
 
 @contextlib.contextmanager
 def slowed(volume):
-    """Lets writes through for a moment, ten times a second. So a write waits long only behind others."""
+    """Lets writes through for a moment, ten times a second. So a write waits long only behind others.
+
+    The volume must be in memory. Each freeze syncs what is beneath it many times, which on a busy disk takes seconds.
+    """
     freeze, thaw = 0xC0045877, 0xC0045878  # FIFREEZE, FITHAW
     fd = os.open(volume.at, os.O_RDONLY)
 
@@ -131,7 +134,7 @@ def slowed(volume):
 
 
 def test_a_host_that_parks_to_a_slow_disk_keeps_its_lease(cluster):
-    beneath = cluster.volume("../beneath", 4200)
+    beneath = cluster.volume("../beneath", 4200, in_memory=True)
     cluster.cleanup.enter_context(contextlib.closing(Volume(beneath.at / "image", cluster.dir, 4000, "discard")))
     yard = cluster.start(memory="3GiB")
     boxes = [yard.create("base", memory_mb=256) for _ in range(8)]
