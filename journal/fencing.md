@@ -75,7 +75,7 @@ With the whole rig on two cores beside two or eight spinners, all four runs fail
 The rest was the restore and the first command: 8 to 16 s in the five failovers that passed 20 s, and mostly 1 to 3 s in the others. **All five had gone to a host that had restarted seconds before.**
 It has no image in memory and is still filling its pools, but being empty it was sent nearly all the lost sandboxes at once: nine in one run.
 
-A host now reports itself four times as busy when it starts, fading over 20 s, and counts resumes as work to come, as it did forks. [The runs](runs/promise-runs.md#runs) since then are
+A host now reports itself four times as busy when it starts, fading over 20 s, and counts resumes as work to come, as it did forks. [The runs](runs/promise-runs.md) since then are
 on a machine that had less other work, so they are no clean comparison. The saved state is now [fetched during rule 5's wait](second-faults.md).
 
 Twice the mark itself was late on cores that were not starved. One cause is above. In the other (17.2 s) both janitors spared a host for 3.5 s, while two more rigs shared the disk;
