@@ -28,6 +28,8 @@ type Activity struct {
 	Priority                jail.Priority
 	// LastRan is when the meter last found that it had used CPU. That is at most about a second late.
 	LastRan time.Time
+	// Hindered is for how long, in all, it has had work to do and has waited for a core or for the host. It is as late.
+	Hindered time.Duration
 }
 
 // attendedLocked reports whether a call is under way. One that waits for a service is as good as none: an agent inside makes its whole rollout in one.
@@ -39,6 +41,7 @@ func (s *Sandbox) Activity() Activity {
 	defer s.mu.Unlock()
 	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.attendedLocked(), LastCall: s.idleSince, ResidentSince: s.residentSince}
 	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
+	a.Hindered = time.Duration(s.reading.hindered.Load())
 	if s.run != nil {
 		a.Priority = s.run.jail.Priority()
 	}

@@ -30,6 +30,8 @@ type reading struct {
 	threads      threadWatch
 	// lastRan is for Activity, and counts from Runtime.began.
 	lastRan atomic.Int64
+	// hindered is for Activity too.
+	hindered atomic.Int64
 }
 
 // waiters counts the threads of all sandboxes that wait for each part.
@@ -101,6 +103,7 @@ func (g *reading) measure(status *health.Status, all waiters) {
 	if look.Used > 0 {
 		g.lastRan.Store(int64(time.Since(s.rt.began)))
 	}
+	g.hindered.Add(int64(look.Hindered()))
 
 	verdict := stall.Judge(look, conditions)
 	var waiting []command.Thread

@@ -198,6 +198,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.ResidentSince = since
 	s.Waking = activity.Waking
 	s.InCall = activity.InCall
+	s.Hindered = activity.Hindered
 	s.Queued = m.queued.Load() > 0
 	s.LastCall = activity.LastCall.Sub(l.began)
 	s.Offloaded = m.OffloadedBytes()

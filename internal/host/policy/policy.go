@@ -59,6 +59,8 @@ type history struct {
 	// private is as last sampled, and evictedBytes what that was when it was last parked for memory.
 	private, evictedBytes uint64
 	turn                  turn
+	// hindered is as last sampled.
+	hindered time.Duration
 	// commands counts those that are under way.
 	commands int
 	// spent is how long its commands have taken in all, waiting included.

@@ -90,6 +90,8 @@ type Sandbox struct {
 	// CPU and RefusedForks are totals.
 	CPU          time.Duration
 	RefusedForks uint64
+	// Hindered is for how long, in all, it has had work to do and has waited for a core or for the host.
+	Hindered time.Duration
 	// ManyThreads says that it has over half of the threads that it may have.
 	ManyThreads bool
 	// Weight is its share of the CPU. The usual one is 100.

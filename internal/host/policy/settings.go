@@ -37,6 +37,10 @@ type Settings struct {
 	// TurnRate bytes a second. The host stays overfull until nothing has been parked for OverfullFor.
 	Turn, OverfullFor time.Duration
 	TurnRate          uint64
+	// A turn is made longer by the time for which its sandbox is hindered, up to MaxOvertime.
+	MaxOvertime time.Duration
+	// MaxLinger is the longest that a turn waits for its sandbox's next command.
+	MaxLinger time.Duration
 	// EndAfter is how long sandboxes that cannot be captured may keep the host frozen.
 	EndAfter time.Duration
 	// Interval is the time between two rounds of the host's cheap actions, and between two commands on a host that is
@@ -96,6 +100,8 @@ func Defaults() Settings {
 		StartCost:    2 << 20,
 		StartThreads: 4,
 		Turn:         5 * time.Second,
+		MaxOvertime:  30 * time.Second,
+		MaxLinger:    time.Second,
 		OverfullFor:  15 * time.Second,
 		EndAfter:     25 * time.Second,
 		TurnRate:     64 << 20,

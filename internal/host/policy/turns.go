@@ -9,6 +9,8 @@ import "time"
 // A turn is a sandbox's claim on memory.
 type turn struct {
 	began, until time.Duration
+	// overtime is how much later it ends because its sandbox was hindered.
+	overtime time.Duration
 	// bytes is what it is expected to hold.
 	bytes uint64
 	// active is false once its commands have ended. Until the turn is over, its next command need not queue.
@@ -16,6 +18,17 @@ type turn struct {
 }
 
 func (h *history) protected(now time.Duration) bool { return h.turn.active && now < h.turn.until }
+
+// young reports whether a command may still start in a turn. One that starts late would be parked halfway.
+func (t turn) young(now time.Duration) bool { return now < (t.began+t.overtime+t.until)/2 }
+
+// lingers reports whether a sandbox between two commands keeps its memory for the next. Commands come in bursts, and
+// to park it for a moment's gap costs more than a command does. The wait is at most a quarter of the turn so far.
+func (p *Policy) lingers(s *Sandbox) bool {
+	now, t := p.sample.Now, p.history[s.ID].turn
+	soon := now-s.LastCall < min((s.LastCall-t.began)/4, p.settings.MaxLinger)
+	return p.overfull() && !s.InCall && t.young(now) && (s.Queued || soon)
+}
 
 // overfull reports whether pinned memory has reached Critical, and sandboxes have been parked for it ever since.
 func (p *Policy) overfull() bool { return p.sample.Now < p.memory.overfullUntil }
@@ -65,8 +78,7 @@ func (p *Policy) judgeTurn(now time.Duration, r *request, ahead Reason) Reason {
 	}
 	spent := p.sample.Memory.Private > p.ofCapacity(Critical)
 	if r.Kind != Resume && p.overfull() && !spent {
-		// A command that starts late in a turn would be parked halfway.
-		if turn := p.historyOf(r.Sandbox).turn; now < turn.until && (r.Kind == Wake || now < (turn.began+turn.until)/2) {
+		if turn := p.historyOf(r.Sandbox).turn; now < turn.until && (r.Kind == Wake || turn.young(now)) {
 			return NoReason
 		}
 	}
@@ -119,12 +131,12 @@ func (p *Policy) beginTurn(now time.Duration, r *request) {
 		q.pledged.memory = less(q.pledged.memory, less(h.turn.bytes, h.private))
 	}
 	// A command that has queued starts a new turn.
-	if now >= h.turn.until || r.Kind == Command && now >= (h.turn.began+h.turn.until)/2 {
+	if now >= h.turn.until || r.Kind == Command && !h.turn.young(now) {
 		h.turn = turn{began: now}
 	}
 	h.turn.active = true
 	h.turn.bytes = max(h.turn.bytes, p.expected(r))
-	h.turn.until = h.turn.began + p.turnLength(h.turn.bytes)
+	h.turn.until = h.turn.began + h.turn.overtime + p.turnLength(h.turn.bytes)
 	q.countTurn(h)
 }
 
@@ -147,7 +159,20 @@ func (p *Policy) settleTurns() {
 			h.turn.active = false
 		}
 		if h.protected(p.sample.Now) {
+			p.lengthen(&h.turn, s.Hindered-h.hindered)
 			p.queue.countTurn(h)
 		}
+		h.hindered = s.Hindered
+	}
+}
+
+// lengthen gives a turn back the time that its sandbox could not use. Parks and wakes take cores too, so on a host
+// that is short of them, turns by the clock would leave ever less for the commands (journal/turns-short-of-cores.md).
+func (p *Policy) lengthen(t *turn, hindered time.Duration) {
+	more := max(min(hindered, min(p.sample.Now-t.began, p.settings.MaxOvertime)-t.overtime), 0)
+	t.overtime += more
+	t.until += more
+	if more > 0 && p.overfull() { // nobody is overdue for having waited through that
+		p.queue.lastTurn = max(p.queue.lastTurn, t.began+t.overtime)
 	}
 }

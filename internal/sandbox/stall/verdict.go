@@ -66,6 +66,15 @@ func (l Look) Waiting() (count int) {
 	return count
 }
 
+// Hindered estimates for how long the sandbox had work to do, and did not run.
+func (l Look) Hindered() time.Duration {
+	still := max(l.Elapsed-l.Used, 0)
+	if l.Restoring || l.Threads[Runnable]+l.Waiting() > 0 {
+		return still
+	}
+	return min(still, l.Delayed)
+}
+
 // An Outage is a part of the host, or the store, that does not answer. No sandbox can bring one about. The zero value is none.
 type Outage struct {
 	Since  time.Time
