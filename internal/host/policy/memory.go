@@ -199,7 +199,7 @@ func (st *step) idleByWorth() []*Sandbox {
 	idle := st.candidates(func(s *Sandbox) bool {
 		declined := st.doneSinceCall(s, ParkIdle) && st.triedLately(s, ParkIdle)
 		worthIt := s.Private >= st.settings.MinPark || s.WantsCompaction
-		return !s.Parked && !s.Queued && st.betweenCalls(s) && !st.lingers(s) && worthIt && !declined
+		return !s.Parked && !s.Queued && st.betweenCalls(s) && worthIt && !declined
 	})
 	worth := func(s *Sandbox) float64 { return float64(s.Private) * st.idleFor(s).Seconds() }
 	slices.SortStableFunc(idle, func(a, b *Sandbox) int { return cmp.Compare(worth(b), worth(a)) })
@@ -229,7 +229,7 @@ func (st *step) parkBusy(forTurns uint64, waited time.Duration) {
 		switch {
 		case s.Uncapturable:
 			return refuses
-		case st.history[s.ID].protected(st.sample.Now) || st.lingers(s):
+		case st.history[s.ID].protected(st.sample.Now):
 			return inItsTurn
 		case s.Private < st.settings.MinOffload:
 			return small

@@ -39,8 +39,6 @@ type Settings struct {
 	TurnRate          uint64
 	// A turn is made longer by the time for which its sandbox is hindered, up to MaxOvertime.
 	MaxOvertime time.Duration
-	// MaxLinger is the longest that a turn waits for its sandbox's next command.
-	MaxLinger time.Duration
 	// EndAfter is how long sandboxes that cannot be captured may keep the host frozen.
 	EndAfter time.Duration
 	// Interval is the time between two rounds of the host's cheap actions, and between two commands on a host that is
@@ -101,7 +99,6 @@ func Defaults() Settings {
 		StartThreads: 4,
 		Turn:         5 * time.Second,
 		MaxOvertime:  30 * time.Second,
-		MaxLinger:    time.Second,
 		OverfullFor:  15 * time.Second,
 		EndAfter:     25 * time.Second,
 		TurnRate:     64 << 20,

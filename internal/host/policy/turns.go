@@ -22,14 +22,6 @@ func (h *history) protected(now time.Duration) bool { return h.turn.active && no
 // young reports whether a command may still start in a turn. One that starts late would be parked halfway.
 func (t turn) young(now time.Duration) bool { return now < (t.began+t.overtime+t.until)/2 }
 
-// lingers reports whether a sandbox between two commands keeps its memory for the next. Commands come in bursts, and
-// to park it for a moment's gap costs more than a command does. The wait is at most a quarter of the turn so far.
-func (p *Policy) lingers(s *Sandbox) bool {
-	now, t := p.sample.Now, p.history[s.ID].turn
-	soon := now-s.LastCall < min((s.LastCall-t.began)/4, p.settings.MaxLinger)
-	return p.overfull() && !s.InCall && t.young(now) && (s.Queued || soon)
-}
-
 // overfull reports whether pinned memory has reached Critical, and sandboxes have been parked for it ever since.
 func (p *Policy) overfull() bool { return p.sample.Now < p.memory.overfullUntil }
 
