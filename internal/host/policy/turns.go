@@ -151,20 +151,25 @@ func (p *Policy) settleTurns() {
 			h.turn.active = false
 		}
 		if h.protected(p.sample.Now) {
-			p.lengthen(&h.turn, s.Hindered-h.hindered)
+			p.lengthenTurn(s, h)
 			p.queue.countTurn(h)
 		}
 		h.hindered = s.Hindered
 	}
 }
 
-// lengthen gives a turn back the time that its sandbox could not use. Parks and wakes take cores too, so on a host
+// lengthenTurn gives a turn back the time that its sandbox could not use. Parks and wakes take cores too, so on a host
 // that is short of them, turns by the clock would leave ever less for the commands (journal/turns-short-of-cores.md).
-func (p *Policy) lengthen(t *turn, hindered time.Duration) {
-	more := max(min(hindered, min(p.sample.Now-t.began, p.settings.MaxOvertime)-t.overtime), 0)
+func (p *Policy) lengthenTurn(s *Sandbox, h *history) {
+	if s.Uncapturable || s.Held != NoReason { // more time would spare no park
+		return
+	}
+	t := &h.turn
+	more := max(min(s.Hindered-h.hindered, min(p.sample.Now-t.began, p.settings.MaxOvertime)-t.overtime), 0)
 	t.overtime += more
 	t.until += more
-	if more > 0 && p.overfull() { // nobody is overdue for having waited through that
+	// Nobody is overdue for having waited through that, unless memory is spent: then sandboxes may only be frozen.
+	if more > 0 && p.overfull() && p.sample.Memory.Private <= p.ofCapacity(Critical) {
 		p.queue.lastTurn = max(p.queue.lastTurn, t.began+t.overtime)
 	}
 }
