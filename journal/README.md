@@ -92,6 +92,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Cold starts: a missed gate](cold-start.md)
 - [What a start and a call cost](start-cost.md)
 - [One policy](policy.md)
+- [Turns on a host that is short of cores](turns-short-of-cores.md)
 - [A full host](full-host.md) (its rules are replaced by [one policy](policy.md))
 - [Cold files](cold-files.md)
 - [Who runs first on a full host, and when it says no](seats.md) (saying no is replaced by [one policy](policy.md))

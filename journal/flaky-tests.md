@@ -306,7 +306,7 @@ Side by side on two cores, the old form failed 22 runs of 600 and the new one no
 That etcd and the tests' second gateway now keep their ports bound (`tests/ports.py`).
 
 ## An overfull host that is also short of cores
-`TestAnOverfullHostMakesProgress` passed in CI on 96dc3f1b, and failed on 7cb4d36f: 12 calls waited five minutes. **It is not fixed.** That is OF-1.
+`TestAnOverfullHostMakesProgress` passed in CI on 96dc3f1b, and failed on 7cb4d36f: 12 calls waited five minutes. That is OF-1. [Its cause and the cure](turns-short-of-cores.md) were found after the tries below.
 The test shares four cores with three other clusters. It takes 57 s alone, took 182 to 273 s beside them, and also fails on ca21a902 with half a core.
 The machine was slower in the run that failed: an emulated guest booted in 67 s, not 29. Earlier runs took 39 to 55 s, so the fast run was the odd one. We do not know why.
 
@@ -317,8 +317,6 @@ A second review found that a displaced sandbox's wake goes to the back of the qu
 |---|---|
 | d350e1a4: the test is not parallel, so it has its lane's cores | Taken out. The second review found it less strict, which the rule on fault tests forbids. |
 | 29ce9dd3: a command that is parked midway keeps its place for a few turns | Taken out. In CI 8 calls still timed out. Waits for wakes fell from 5,526 s to 3,384 in all, and waits for commands rose from 3,279 to 5,952. On one core, 26 calls timed out without it and 27 with it (one run each). |
-
-Not tried: giving a returning call a whole turn, and lengthening a turn by the time that it waited for cores.
 
 ## The stock guests on a slow machine
 On 29ce9dd3 `TestDoctorFromABusyShell` failed in an emulated guest whose kernel lets only a tracer write code: `doctor`'s own cluster had not started by its deadline. The host was ready, and then its writes to etcd went unanswered.
