@@ -84,7 +84,7 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 // sendUntilAnswered also reports whether any try went unanswered.
 func (l *Ledger) sendUntilAnswered(ctx context.Context, txn kv.Txn) (res kv.Result, unsure bool, err error) {
 	for try := 0; ; try++ {
-		res, err = l.try(ctx, try, txn, tryTimeout(try))
+		res, err = l.try(ctx, try, txn, l.timeout(try))
 		rejected := errors.Is(err, kv.ErrRejected)
 		switch {
 		case err == nil:

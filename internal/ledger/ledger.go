@@ -47,6 +47,8 @@ type Ledger struct {
 
 	store   kv.Store
 	cluster string
+	// lone says that etcd has one endpoint.
+	lone bool
 	// clusterRev is the revision at which clusterKey was last seen to be ours.
 	clusterRev atomic.Int64
 	level      atomic.Uint32
@@ -78,7 +80,11 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if err := checkFitness(ctx, store); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	return OpenStore(ctx, store)
+	l, err := OpenStore(ctx, store)
+	if err == nil {
+		l.lone = len(config.Endpoints) == 1
+	}
+	return l, err
 }
 
 // OpenStore is Open on any store, which it takes over.
@@ -116,7 +122,17 @@ func (l *Ledger) Close() error {
 
 // tryTimeout is short, to leave a frozen member soon, until every member has
 // had a turn. Then it grows, so that an overloaded etcd still gets work done.
-func tryTimeout(try int) time.Duration { return time.Second << min(try/3, 2) }
+func tryTimeout(try int) time.Duration { return longestTry >> max(2-try/3, 0) }
+
+const longestTry = 4 * time.Second
+
+// timeout is tryTimeout if there is another member to turn to. Asking a lone one again only adds to what has made it slow.
+func (l *Ledger) timeout(try int) time.Duration {
+	if l.lone {
+		return longestTry
+	}
+	return tryTimeout(try)
+}
 
 // try sends txn once, after a pause if it is not the first time.
 func (l *Ledger) try(ctx context.Context, try int, txn kv.Txn, timeout time.Duration) (kv.Result, error) {
@@ -141,7 +157,7 @@ func (l *Ledger) Silence() time.Duration {
 
 // retry is for transactions that do no harm if applied twice or late.
 func (l *Ledger) retry(ctx context.Context, txn kv.Txn) (kv.Result, error) {
-	return l.retryWithin(ctx, txn, tryTimeout)
+	return l.retryWithin(ctx, txn, l.timeout)
 }
 
 func (l *Ledger) retryWithin(ctx context.Context, txn kv.Txn, timeout func(try int) time.Duration) (kv.Result, error) {

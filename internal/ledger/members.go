@@ -166,7 +166,7 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 // Term has passed since Renew was called. A *DeadError is final: kill every
 // sandbox and register again. After any other error, call it again.
 func (l *Ledger) Renew(ctx context.Context, inc *Incarnation, load *api.Load) error {
-	return l.renew(ctx, inc, load, tryTimeout)
+	return l.renew(ctx, inc, load, l.timeout)
 }
 
 // KeepRenewing begins a renewal every RenewInterval until ctx ends. They overlap, and each waits a whole term
