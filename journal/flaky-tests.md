@@ -319,6 +319,23 @@ A second review found that a displaced sandbox's wake goes to the back of the qu
 | 29ce9dd3: a command that is parked midway keeps its place for a few turns | Taken out. In CI 8 calls still timed out. Waits for wakes fell from 5,526 s to 3,384 in all, and waits for commands rose from 3,279 to 5,952. On one core, 26 calls timed out without it and 27 with it (one run each). |
 
 ## The stock guests on a slow machine
-On 29ce9dd3 `TestDoctorFromABusyShell` failed in an emulated guest whose kernel lets only a tracer write code: `doctor`'s own cluster had not started by its deadline. The host was ready, and then its writes to etcd went unanswered.
-Later a host in a guest lost its term, also with etcd unanswered. The suite had passed on 96dc3f1b in 152 s, and had not ended here after 12 minutes.
-The comparison above ran beside it on cores of the same machine, which may have starved the guest. The cause is not shown.
+`TestDoctorFromABusyShell` failed in CI on 7cb4d36f, 29ce9dd3 and 6009633, on both kernels: `doctor`'s own cluster had not started after two minutes.
+Our first guess, new work at a host's start or in its loops, found no support. Nor was the lost term in the same log a fault: `TestFence` stops etcd on purpose.
+
+The guest is short of cores. These are an idle cluster's CPU seconds in 15.4 s, in a guest with four, beside a CI (one run each):
+
+| | etcd | Host's daemon | Its other two processes | Gateway | Janitor | Cores in all |
+|---|---|---|---|---|---|---|
+| 267fad7f | 7.8 | 8.7 | 3.1 | 2.5 | 2.5 | 1.6 |
+| d447abb7 | 7.6 | 9.6 | 3.6 | 2.4 | 2.4 | 1.7 |
+
+Nothing spins. There are 4,200 context switches a second, at 0.4 ms each under emulation, and 18 calls of etcd. The test runs a second cluster beside that one.
+With QEMU held to two cores `doctor` passed in 52 s. Held to one it failed as in CI, both times: no call of `Status` succeeded.
+In CI's logs renewals, which wait 5 s, still got through. Every other request is dropped after a second and sent again, to the same lone member.
+
+| Try | Result |
+|---|---|
+| The start may take the trial's six minutes, and `Status` is asked less often when it is slow | Kept, but no cure: on one core it failed after all six. |
+| With one endpoint, every try at etcd waits 4 s | Not measured in a guest: the disk filled, which stopped QEMU. Behind a balancer, a write lost in an election is sent again 3 s later. |
+
+Not tried: fewer wake-ups of an idle host (`guardCeiling` is 12% of its daemon, the health monitor 9% and the governor 7%), and a longer tick than 20 ms in the embedded etcd.
