@@ -106,20 +106,20 @@ var plants = []struct {
 			"time.AfterFunc(time.Second, func() { u.store.Put(context.Background(), id.String(), data) }); if err := error(nil); err != nil {"},
 	}},
 	{"a shared writable page", check.Isolated, (*trial).siblingsWrite, []patch{
-		{"internal/sandbox/process/memory.go", `"fmt"`, `"fmt"; "sync"`},
+		{"internal/sandbox/process/memory.go", `"cmp"`, `"cmp"; "sync"`},
 		{"internal/sandbox/process/memory.go", "func (r *restorer) mapArea(", sharedPages},
 		{"internal/sandbox/process/memory.go", "r.sources[number] = source", `
 			r.sources[number] = source
 			files[planted+number] = r.openPlanted(source.Blob, r.layouts[p.Pid].paged())`},
-		{"internal/sandbox/process/memory.go", "if err := r.copyIn(", `
+		{"internal/sandbox/process/memory.go", "chores := r.copyIn(", `
 			for _, a := range l.areas {
 				for _, run := range a.own {
 					if middle := (run.Start + run.Size()/2) &^ (pageSize - 1); run.Size() >= 4<<20 {
-						t.batch.Call(unix.SYS_MMAP, middle, 32*pageSize, a.protection(), unix.MAP_FIXED|unix.MAP_SHARED, r.passed[planted+p.Memory.Own], middle)
+						m.batch.Call(unix.SYS_MMAP, middle, 32*pageSize, a.protection(), unix.MAP_FIXED|unix.MAP_SHARED, r.passed[planted+m.Memory.Own], middle)
 					}
 				}
 			}
-			if err := r.copyIn(`},
+			chores := r.copyIn(`},
 	}},
 	{"no fencing wait", check.OnePlace, func(t *trial) { t.failover(rig.NoEtcd, t.rig.Hosts[0]) }, []patch{
 		{"internal/ledger/suspects.go", "return term + term/3", "return 0"},
