@@ -339,3 +339,12 @@ In CI's logs renewals, which wait 5 s, still got through. Every other request is
 | With one endpoint, every try at etcd waits 4 s | Not measured in a guest: the disk filled, which stopped QEMU. Behind a balancer, a write lost in an election is sent again 3 s later. |
 
 Not tried: fewer wake-ups of an idle host (`guardCeiling` is 12% of its daemon, the health monitor 9% and the governor 7%), and a longer tick than 20 ms in the embedded etcd.
+
+## A check of rights that passed by timing out
+`TestAnEtcdWithItsOwnAuthorityAndUsers` failed once on d447abb7: a gateway whose etcd user could only read waited for ever, where it should have said so.
+The check of rights got what a login had left of one second, and any failure but a denial passed. The first real transaction then took its denial for an outage.
+That this happened is inferred from the log. The check is now made until it is answered, and a unit test failed without that. The first test is unchanged.
+
+## A run of CI that filled the disk
+We ran CI on 60096337 beside other experiments, and the disk filled for four minutes. Nine lanes failed and one hung. We read some of their logs, which said that there was no space, and stopped the run.
+`TestSmoke` had by then waited 20 minutes for `forkyard bench smoke`, whose own limit we did not look into.

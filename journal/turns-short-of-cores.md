@@ -17,6 +17,7 @@ The test, unchanged, on one core of a busy machine. Each row is one run. It make
 | A turn waits up to 1 s for its sandbox's next command | over 300 s | 385 s, unfinished | 361 |
 | **A turn leaves out the time that its sandbox is hindered** | 88 s | 122 s | 103 |
 | Both | 121 s | 126 s | 79 |
+| The chosen rule, but not for sandboxes that are held or cannot be parked (kept) | 106 s | | 115 |
 
 A sandbox is hindered while it has work to do and waits for a core, a page or the host. The meter already looks at that, so nothing more is read.
 A sandbox that sleeps, or has a core, keeps its turn of 5 s. The extension is 30 s at most, so one that always seems to wait keeps nobody out.
