@@ -203,6 +203,7 @@ def containers():
         return call, container, box
 
     for name in "stall", "gateway killed", "host killed":
+        until(lambda: not pool.submit(engine.ping).exception())  # docker-py knows only the gateway that is restarted
         begun = list(pool.map(begin, (plain, streamed)))
         calls = [pool.submit(call, container) for call, container, _ in begun]
         for _, _, box in begun:
