@@ -101,7 +101,6 @@ var plants = []struct {
 	patches  []patch
 }{
 	{"acknowledging before upload", check.Saved, func(t *trial) { t.originDestroyed(false) }, []patch{
-		{"internal/store/pack/uploader.go", `"sync"`, `"sync"; "time"`},
 		{"internal/store/pack/uploader.go", "if err := u.store.Put(u.ctx, id.String(), data); err != nil {",
 			"time.AfterFunc(time.Second, func() { u.store.Put(context.Background(), id.String(), data) }); if err := error(nil); err != nil {"},
 	}},
