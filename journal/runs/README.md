@@ -7,6 +7,8 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Attack review](attack-review.md)
 - [The baseline](baseline.md)
 - [Real projects beside a container](bench-real.md)
+- [Every gate, beside 4cffd5c6, the baseline and runc](every-gate.md)
+- [What fixes cost](what-fixes-cost.md)
 - [The runs of `breadth`, on 8 to 400 hosts](breadth-runs.md)
 - [An independent check of the cures](check-of-the-cures.md)
 - [An independent check of /proc's text, alarms, group records and the rest](check-of-the-growth.md)
