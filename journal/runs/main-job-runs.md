@@ -141,3 +141,41 @@ The seeds are 3132667432, 2866798921 and 1509038748. Their floors (3.69, 3.42 an
 | Stolen CPU, s | 247, 60, 6 | 15, 23, 70 |
 
 The pause is a third shorter. The group wait is no better, and **a resident resume's p99 is worse on every seed.** We do not know why.
+
+## 0fe06602 in turn with 4cffd5c6
+The same command, seeds and floors: floors for new seeds did not fit in the time. Linux 6.18. Just before, 4 GiB of direct I/O was written at 709 MB/s and read at 2.2 GB/s.
+Each commit had 2,746 correct rollouts, and no failed, wrong or interrupted one. 4cffd5c6's second run made 3,571 retries, the first because its gateway could not reach etcd.
+
+| | Bar | 4cffd5c6 | 0fe06602 | |
+|---|---|---|---|---|
+| Group wait p50, s | | 15.2, 35.2, 26.8 | 8.7, 22.0, 12.4 | |
+| p99, s | | 22.9, 43.9, 37.1 | 12.1, 27.6, 18.0 | |
+| p99 over the floor's | 1.5 | 6.2, 12.8, 8.9 | 3.3, 8.1, 4.3 | missed |
+| Pause all, s | 10 | 25.0, 20.9, 23.3 | 18.5, 19.0, 16.1 | missed |
+| Resume all, s | 6 | 11.4, 11.1, 13.4 | 9.0, 8.9, 9.0 | missed |
+| Correct rollouts per core-hour | 1.5x the old | 920, 855, 869 | 973, 923, 981 | missed |
+| Resume resident p99, ms | 50 | 251, 2124, 3102 | 188, 1483, 510 | missed |
+| parked | 50 | 1739, 3041, 2937 | 1309, 1369, 1614 | missed |
+| cold | 50 | 6754, 8711, 8003 | 3479, 6299, 2725 | missed |
+| Fork 16 p99, ms | 100 | 5451, 23976, 8287 | 3277, 17337, 2908 | missed |
+| Snapshot stopped p99, ms | 10 | 119, 98, 136 | 91, 90, 190 | missed |
+| acknowledged p50, ms | 50 | 172, 169, 178 | 137, 156, 126 | missed |
+| RAM of an idle fork, MiB | 2; 1.5 | 1.88, 2.09, 2.19 | 1.96, 1.87, 1.86 | **met**; missed |
+| Stored over live bytes | 1.3 | 1.01, 1.02, 1.01 | 1.01, 1.02, 1.01 | **met** |
+| The VM's wait for its host's CPUs, s | | 109, 76, 85 | 33, 21, 9 | |
+| Disk read in the whole run, MiB for each rollout | | 97, 97, 96 | 90, 84, 90 | |
+| written | | 80, 78, 73 | 72, 75, 68 | |
+
+| Pooled: p50; p99 | 4cffd5c6 | 0fe06602 |
+|---|---|---|
+| Group wait, s | 26.4; 43.5 | 12.4; 27.4 |
+| Resume resident, ms | 35; 1,875 | 28; 995 |
+| parked | 95; 2,937 | 95; 1,369 |
+| cold | 137; 6,754 | 110; 3,787 |
+| Fork 16 | 151; 22,696 | 126; 14,061 |
+| Snapshot stopped | 25; 98 | 26; 94 |
+| acknowledged | 173; 1,543 | 142; 1,067 |
+
+The group wait and every resume's p99 are better on each seed, so the resident resume's loss did not repeat. **That does not show a gain in group wait.**
+0fe06602's waits are much like 7cb4d36f's on two seeds, while 4cffd5c6 did worse than last time on two, and had more CPU stolen in every pair. The shorter pause holds in both comparisons.
+The disk's bytes include preparation, probes and the preemption, so they are not what the bar of 70 and 45 MiB counts. [The other gates](every-gate.md) ran just before.
