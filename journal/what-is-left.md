@@ -18,7 +18,7 @@ These commits are in the history through merges that changed no file. So cherry-
 - [cold-resume.md](cold-resume.md) says what each idea could gain. The largest is a restore beside the fork's commit. The lean command and the short stop are not built.
 - One notice at `exec` in place of two might cost 0.5 ms. Only a shared file of patched pages would reach 0.3. A start on a kernel that lets only a tracer write code is untimed.
 - A first write to a file that anybody has open stops all threads. About one `git status` in five is cold, and we do not know why.
-- `make torture`, the long `make parity` and `make random`, and most of ZDTM have not run on the new restorer.
+- `make random` has an unexplained hang, and `make parity` four unlisted differences ([the check](runs/check-of-0fe06602.md)). A whole `make torture` and most of ZDTM have not run on the new restorer.
 
 ## The full host
 - The host collapses when it touches its hard limit. Just before, writes fall from about 520 MiB/s to 400 with cores idle. Measure the disk's sustained writes, and how long a write holds its turn.

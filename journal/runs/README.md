@@ -10,6 +10,7 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Every gate, beside 4cffd5c6, the baseline and runc](every-gate.md)
 - [What fixes cost](what-fixes-cost.md)
 - [The runs of `breadth`, on 8 to 400 hosts](breadth-runs.md)
+- [An independent check of 0fe06602, with the long suites](check-of-0fe06602.md)
 - [An independent check of the cures](check-of-the-cures.md)
 - [An independent check of /proc's text, alarms, group records and the rest](check-of-the-growth.md)
 - [The check of Docker's API, services, the trainer's SDK and the stream](check-of-the-third-growth.md)

@@ -3,7 +3,7 @@
 ## The numbered promises
 [The list](../../test/promises/list.md) numbers every promise of the project's goals and the documents. [`make promises`](../../test/promises/README.md) is a second client and checker, which shares only the rig
 with `make faults`. Every run is listed, with each promise that it found broken.
-"Held" means only that no recorded call broke a promise.
+"Held" means only that no recorded call broke a promise. [The latest check](check-of-0fe06602.md) has its own page.
 
 | Commit | Seed | Scenes | Seconds | Faults | Calls | Broken, and by which bug |
 |---|---|---|---|---|---|---|
