@@ -178,4 +178,4 @@ Each commit had 2,746 correct rollouts, and no failed, wrong or interrupted one.
 
 The group wait and every resume's p99 are better on each seed, so the resident resume's loss did not repeat. **That does not show a gain in group wait.**
 0fe06602's waits are much like 7cb4d36f's on two seeds, while 4cffd5c6 did worse than last time on two, and had more CPU stolen in every pair. The shorter pause holds in both comparisons.
-The disk's bytes include preparation, probes and the preemption, so they are not what the bar of 70 and 45 MiB counts. [The other gates](every-gate.md) ran just before.
+The disk's bytes include preparation and probes. [The other gates](every-gate.md) ran just before.
