@@ -1,8 +1,8 @@
 # What is left to try
 
-## CI is red
-This code has not passed `.ci/run`. `TestAnOverfullHostMakesProgress` failed in two runs of three, and the stock guests in one: see [flaky-tests.md](flaky-tests.md#an-overfull-host-that-is-also-short-of-cores).
-The four other failures of 96dc3f1b have fixes. No run has reached its end since, so several lanes have not run on the renamed code.
+## First
+- The failures on [400 hosts](runs/forty-hosts.md#then-400-hosts), and the two unexplained finds of [the last check](runs/check-of-0fe06602.md).
+- `TestDoctorFromABusyShell` still fails with its guest held to one core, also with tries of 4 s at a lone etcd (one run, on a core that was shared at first).
 
 ## Built, but not in the tree
 These commits are in the history through merges that changed no file. So cherry-pick them: a merge would bring nothing.
@@ -11,6 +11,8 @@ These commits are in the history through merges that changed no file. So cherry-
 |---|---|---|
 | 1833622c | [Cloned files](cloned-files.md) on XFS: a first write into 512 MiB takes 24 ms in place of 233. | The copy-up, full-disk and fault tests on XFS, and a capture that skips shared blocks. A salvage needs a cut copy-up to read as the inherited file. |
 | Up to ea9ee6b6 | Commands that wait for the disk give way, and files in use are dropped later. | The tests of pressure and of the full host. |
+| f026657b to 7f1dd700 | Two fixes for SLOW-1, and their journal entry. | The fault tests. A read that is lost twice takes 31 s in place of 2. |
+| 56698ba3 to c3357680 | Cheaper polling of idle sandboxes. | Its gain is unmeasured. |
 | 746acafb | A restore fills unlinked and shared files side by side, for a browser's fork. | It compiles, and has never run. |
 | e76c9990, 516374d8 | Switches that measure each step of a cold resume, and of the pager. | For the first, a run on an idle machine. |
 
@@ -45,4 +47,4 @@ These commits are in the history through merges that changed no file. So cherry-
 
 ## The house and the promises
 - Nine types have over 60 methods, and the documents are over their budget.
-- All 49 scenes of `make promises` have not run on this code. P97 to P101 have no planted bugs, and P102 and P103 no scene.
+- P97 to P101 have no planted bugs, and P102 and P103 no scene.

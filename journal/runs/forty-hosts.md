@@ -67,3 +67,10 @@ Beside those we cut off two machines of hosts for 40 s each, every etcd member i
 
 `faults check` found **no violation in 68,104 calls,** with 28 losses and 222 interrupted commands. The eight failovers took 12.8 to 16.2 s. The load was light, and no machine lost power.
 This was run as part of the work on the stream, so it is no independent check. The record was not kept: it was too large for our last fetch, which we saw only after the machines had gone.
+
+## Then 400 hosts
+Do the gates hold at full size? **No.** We ran `breadth` once on 0fe06602, on `deploy/fleet/400-hosts`, with neither SLOW-1 nor the calm hold repaired.
+One machine of hosts and one of storage were cut off for 55 s in the hold. By the drivers' logs, the pause of about 325,000 took 284 s, the storm's phase 14 s, and the resume 503 s.
+
+No answer was wrong, but 20,132 rollouts failed. Some were on the machine that was cut off. With no injected fault, at least three other hosts stopped, setups on two machines hung for eight minutes,
+and hosts refused resumes because they could not use the store. We found no cause, and kept no host's log from after the hold.
