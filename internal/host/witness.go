@@ -125,6 +125,9 @@ func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) e
 
 func (h *Host) storeWitness(since int64) error {
 	w, began := &h.witnesses, time.Now()
+	if w.covered.Load() >= since {
+		return nil // or it would put the last one again, and then delete it
+	}
 	if err := h.checkStore(h.life, h.life); err != nil {
 		return err
 	}

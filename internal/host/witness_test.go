@@ -1,7 +1,10 @@
 package host
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -36,4 +39,68 @@ func TestARunningHostNoticesThatTheClusterHasLeftItsStore(t *testing.T) {
 			t.Errorf("mark %d is in its store: %v, and a save gets %v", mark.Count, isHere, err)
 		}
 	}
+}
+
+// A stuckStore never answers its next few puts.
+type stuckStore struct {
+	blob.Store
+	stuck atomic.Int64
+}
+
+func (s *stuckStore) Put(ctx context.Context, name string, data []byte) error {
+	if s.stuck.Add(-1) >= 0 {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+// witnessing runs do on a fake clock, with a revision to witness. The store must then show a restore to before that.
+func witnessing(t *testing.T, do func(t *testing.T, h *Host, store *stuckStore, rev int64)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		check := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		records, err := ledger.OpenStore(ctx, kvtest.New())
+		check(err)
+		defer records.Close()
+		dir, err := blob.Open(ctx, t.TempDir())
+		check(err)
+		store := &stuckStore{Store: dir}
+		h := &Host{life: ctx, ledger: records, config: Config{Store: store}}
+		h.self, err = records.Register(ctx, ledger.Member{Name: "a", Role: ledger.Host})
+		check(err)
+		for range 2 {
+			backup, err := records.GetStoreMark(ctx)
+			check(err)
+			_, rev, err := records.RaiseWitness(ctx, h.self) // as a claim does
+			check(err)
+			do(t, h, store, rev)
+			synctest.Wait()
+			names, err := blob.Names(ctx, dir, ledger.StoreMarkPrefix)
+			check(err)
+			if len(names) != 1 || !backup.Behind(names) || names[0] != *h.witnesses.own.latest.Load() {
+				t.Fatalf("the store has the witnesses %v", names)
+			}
+			now, err := records.GetStoreMark(ctx)
+			if check(err); now.Behind(names) {
+				t.Fatalf("%v shows a restore, and there was none", names)
+			}
+		}
+	})
+}
+
+// A caller may find its revision uncovered just before one round ends, and so begin the next.
+func TestANeedlessRoundKeepsTheWitness(t *testing.T) {
+	witnessing(t, func(t *testing.T, h *Host, _ *stuckStore, rev int64) {
+		for range 2 {
+			if err := h.storeWitness(rev); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
 }
