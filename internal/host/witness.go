@@ -26,16 +26,23 @@ const savePatience = time.Second
 // quickWitness is the longest that a restored sandbox waits for its witness. It is far under stall.Tolerated.
 const quickWitness = 200 * time.Millisecond
 
-// witnesses has one on its way at a time, for all who wait.
+// A witness is late at four times what the last took to put, within these bounds. A round puts up to mostWitnesses, ever further apart.
+const (
+	leastLateWitness, mostLateWitness = 500 * time.Millisecond, 4 * time.Second
+	mostWitnesses                     = 8
+)
+
+// witnesses has one round under way at a time, for all who wait.
 type witnesses struct {
 	// covered is the revision up to which the store has one, and saved that of the latest save.
 	covered, saved atomic.Int64
 	// took is how long the last one took, in nanoseconds.
 	took  atomic.Int64
 	round singleflight.Group
-	// last belongs to the round under way.
-	last string
-	own  ownWitness
+	// last and putTook belong to the round under way.
+	last    string
+	putTook time.Duration
+	own     ownWitness
 }
 
 // witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.
@@ -128,17 +135,11 @@ func (h *Host) storeWitness(since int64) error {
 	if w.covered.Load() >= since {
 		return nil // or it would put the last one again, and then delete it
 	}
-	if err := h.checkStore(h.life, h.life); err != nil {
-		return err
-	}
-	next, rev, err := h.ledger.WitnessSince(h.life, h.self, since)
-	if errors.Is(err, ledger.ErrDead) {
-		h.die(err)
-	}
+	next, err := h.nextWitness(since)
 	if err != nil {
 		return err
 	}
-	if err := h.writer().Put(h.life, next.Name(), nil); err != nil {
+	if next, err = h.putWitness(next); err != nil {
 		return err
 	}
 	if last := w.last; last != "" {
@@ -147,8 +148,57 @@ func (h *Host) storeWitness(since int64) error {
 	w.last = next.Name()
 	w.own.latest.Store(new(w.last))
 	w.took.Store(int64(time.Since(began)))
-	w.covered.Store(rev)
+	w.covered.Store(next.rev)
 	return nil
+}
+
+// A raisedWitness covers the revisions up to rev, once it is stored.
+type raisedWitness struct {
+	ledger.Witness
+	rev int64
+}
+
+func (h *Host) nextWitness(since int64) (next raisedWitness, err error) {
+	if err := h.checkStore(h.life, h.life); err != nil {
+		return next, err
+	}
+	if next.Witness, next.rev, err = h.ledger.WitnessSince(h.life, h.self, since); errors.Is(err, ledger.ErrDead) {
+		h.die(err)
+	}
+	return next, err
+}
+
+// putWitness stores first, or a later one, which shows all that first does. Only another name gets round a slow disk.
+// Those that lose are left to the janitors, who may have kept one of them as the latest and deleted the winner.
+func (h *Host) putWitness(first raisedWitness) (raisedWitness, error) {
+	type outcome struct {
+		raisedWitness
+		took time.Duration
+		err  error
+	}
+	ctx, cancel := context.WithCancel(h.life)
+	defer cancel()
+	ended := make(chan outcome, mostWitnesses)
+	put := func(w raisedWitness) {
+		began := time.Now()
+		if err := h.writer().Put(ctx, w.Name(), nil); err == nil || w == first {
+			ended <- outcome{w, time.Since(began), err}
+		}
+	}
+	go put(first)
+	late := min(max(4*h.witnesses.putTook, leastLateWitness), mostLateWitness)
+	go func() {
+		w, err := first, error(nil)
+		for n := 1; n < mostWitnesses && blob.Replicated(h.config.Store) && sleep(ctx, time.Duration(n)*late); n++ {
+			if w, err = h.nextWitness(w.rev + 1); err != nil {
+				return // the first needs no more of etcd
+			}
+			go put(w)
+		}
+	}()
+	won := <-ended
+	h.witnesses.putTook = won.took
+	return won.raisedWitness, won.err
 }
 
 const wrongStoreProblem = "its store is not the one that the cluster last used; correct it, or run `forkyard fsck` to accept a whole copy"

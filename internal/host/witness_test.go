@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -90,6 +91,17 @@ func witnessing(t *testing.T, do func(t *testing.T, h *Host, store *stuckStore, 
 			if check(err); now.Behind(names) {
 				t.Fatalf("%v shows a restore, and there was none", names)
 			}
+		}
+	})
+}
+
+func TestAStuckWitnessIsOvertaken(t *testing.T) {
+	witnessing(t, func(t *testing.T, h *Host, store *stuckStore, rev int64) {
+		store.stuck.Store(2)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if err := h.witness(ctx, rev); err != nil {
+			t.Fatal(err)
 		}
 	})
 }
