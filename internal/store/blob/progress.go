@@ -74,12 +74,15 @@ func report(ctx context.Context, offset int64) {
 // Watch returns a context for the one call that p is about.
 func (p *Progress) Watch(ctx context.Context) context.Context { return watch(ctx, p.reach) }
 
-// untilSilent returns a context that ends, with cause, once its transfer has got no further for limit.
-func untilSilent(ctx context.Context, limit time.Duration, cause error) (context.Context, context.CancelFunc) {
+// untilSilent returns a context that ends, with cause, once its transfer has got no further for limit. It waits for grace, if that is set, to return first.
+func untilSilent(ctx context.Context, limit time.Duration, cause error, grace func(context.Context, *Progress)) (context.Context, context.CancelFunc) {
 	progress := NewProgress()
 	ctx, cancel := context.WithCancelCause(progress.Watch(ctx))
 	go func() {
-		for left := limit; left > 0; left = limit - progress.Silence() {
+		if grace != nil {
+			grace(ctx, progress)
+		}
+		for left := limit - progress.Silence(); left > 0; left = limit - progress.Silence() {
 			select {
 			case <-ctx.Done():
 				return

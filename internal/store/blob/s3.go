@@ -113,6 +113,7 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 		reads: newReadPace(), other: newPace(200 * time.Millisecond), long: newPace(time.Hour),
 		isExpress: s3utils.IsS3ExpressBucket(cfg.bucket), isGoogle: s3utils.IsGoogleEndpoint(url.URL{Host: cfg.hosts[0]}),
 	}
+	s.endpoints.ping = s.ping
 	for _, host := range cfg.hosts {
 		client, err := minio.NewCore(host, &minio.Options{
 			Creds: keys, Secure: cfg.tls, Region: cfg.region, Transport: sender, MaxRetries: 1,

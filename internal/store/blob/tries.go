@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/singleflight"
 )
 
 // A dead machine sends no reset, so a slow try and a lost one look alike. A call therefore starts a second try
@@ -49,7 +50,8 @@ const (
 var errSilent = fmt.Errorf("the store has not answered for %v: %w", callTimeout, context.DeadlineExceeded)
 
 type endpoint struct {
-	client *minio.Core
+	client  *minio.Core
+	pinging singleflight.Group
 	// These are guarded by endpoints.mu.
 	resting  time.Time // until when; zero for an endpoint in good standing
 	answered time.Time
@@ -58,6 +60,8 @@ type endpoint struct {
 type endpoints struct {
 	mu  sync.Mutex
 	all []*endpoint
+	// ping, if it is set, reports whether an endpoint answers a read that moves no data.
+	ping func(context.Context, *minio.Core) bool
 }
 
 // pick returns an endpoint at random from those that are not ruled out, avoiding last and those at rest if it can.
@@ -91,11 +95,13 @@ func (es *endpoints) judge(e *endpoint, answered bool) {
 	}
 }
 
-func (es *endpoints) mute(e *endpoint) bool {
+func (es *endpoints) silence(e *endpoint) time.Duration {
 	es.mu.Lock()
 	defer es.mu.Unlock()
-	return time.Since(e.answered) >= muteAfter
+	return time.Since(e.answered)
 }
+
+func (es *endpoints) mute(e *endpoint) bool { return es.silence(e) >= muteAfter }
 
 // search returns the endpoint that was tried longest ago, of those that have not refused. One that is not mute comes first.
 func (es *endpoints) search(tried map[*endpoint]time.Time, refused map[*endpoint]bool) *endpoint {
@@ -109,7 +115,7 @@ func (es *endpoints) search(tried map[*endpoint]time.Time, refused map[*endpoint
 // pace learns how long one kind of request takes.
 type pace struct {
 	floor time.Duration // nothing sooner is late
-	// reads says that a program waits for each request, and that one which is lost leaves the store no work.
+	// reads says that a program waits for each request, so that one which seems lost is repeated without a hedge.
 	reads    bool
 	throttle throttle
 
@@ -170,7 +176,7 @@ func (p *pace) spend(cost float64) bool {
 // call runs try, which moves about size bytes and is safe to repeat, until the store answers. At most two run at once.
 // One endpoint may be broken in any way, so a refusal is the answer only once each of the others has refused too, or is away.
 func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try func(context.Context, *minio.Core) (T, error)) (T, error) {
-	ctx, cancel := untilSilent(ctx, callTimeout, errSilent)
+	ctx, cancel := untilSilent(ctx, callTimeout, errSilent, nil)
 	defer cancel()
 	progress := NewProgress()
 	ctx = progress.Watch(ctx)
@@ -256,8 +262,17 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				patient = a
 			}
 			a.endpoint, running[a], tried[last] = last, true, a.began
+			var grace func(context.Context, *Progress)
+			// A lone endpoint may be a balancer, whose answers say nothing of the server that has this try.
+			if p.reads && len(es.all) > 1 && es.ping != nil {
+				most := maxTryTimeout + progress.Silence()
+				if a == patient {
+					most = callTimeout
+				}
+				grace = func(ctx context.Context, try *Progress) { es.whileQueued(ctx, a.endpoint, try, most) }
+			}
 			go func() {
-				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded)
+				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded, grace)
 				defer cancel()
 				a.value, a.err = try(ctx, a.endpoint.client)
 				ended <- a
