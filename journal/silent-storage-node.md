@@ -32,5 +32,5 @@ A late save of up to 24 MiB is already written again under new names (`host/save
 Six names gain little, so it stays at four. No real store of over four nodes was tried.
 
 ## Left
-- A witness has one name, so a resume waits for it if that hangs, and a save's answer waits a second. Raising the count again gives another name.
+- A late witness is now [raced by another name](slow-disk.md#witnesses). On four nodes few names avoid the silent one, so most resumes still wait.
 - A save of many packs is sent again whole. Renaming only the pack that hangs means rewriting the nodes above it.

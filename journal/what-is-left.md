@@ -27,7 +27,7 @@ These commits are in the history through merges that changed no file. So cherry-
 
 ## Scale
 - Before 400 hosts, find why the calm hold on [40](runs/forty-hosts.md) is five times slower than it was. Compare with 4cffd5c6 on four cores at full density, and profile the hold. Four hosts of 4 GiB overcommit a machine of 16.
-- SLOW-1: a host has one witness in flight, and a retry keeps its name. Race a late one against a new name.
+- SLOW-1: a slow disk still gets each read twice, and sets the pace of a pause. See [slow-disk.md](slow-disk.md).
 - A pause's second listing reads every family again. It could pass over those whose every member it has seen.
 - The first calls after a resume by label are slow, and a pause across a killed leader has not ended on the code as it is: see [three-members.md](runs/three-members.md).
 - A lone destroy still reads its record at the gateway, which has its route. `deploy/etcd.sh` lacks `--listen-client-http-urls`.

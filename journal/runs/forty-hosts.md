@@ -47,7 +47,7 @@ Its purse has room for about two groups at a time, and an abandoned write still 
 - Two of four busy hosts had about 50 resumes each waiting for one witness. At least two of the bucket's index shards had a copy on that disk, and a witness is tried again under the same name.
 - After 150 s hosts began to refuse resumes, as they could not use the store.
 
-To try: stop repeating a read at an endpoint that answers others meanwhile, and write a late witness under another name. None of it is built, and there is no test.
+To try: stop repeating a read at an endpoint that answers others meanwhile, and write a late witness under another name. Both were [built afterwards](../slow-disk.md).
 
 ## The calm hold: cause not found
 All ten machines were 73 to 82% busy, and at most 5% was stolen. etcd, the gateways and the store were under 40%. A quarter of the run's commands waited for cores, 1.9 s on average.
