@@ -67,7 +67,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		return err
 	}
 	defer j.KeepThawed()()
-	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge}
+	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, closeCounters: j.Cgroup().KeepOpen(), gauge: gauge}
 	r.memory = s.rt.pager.NewGroup(func(why error) { s.launcher.failMemory(r, why) })
 	s.rt.cfg.Scratch.Retain(r.mapped)
 	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {

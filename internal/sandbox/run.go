@@ -30,6 +30,8 @@ type run struct {
 	mapped, captured []pack.ID
 	learnt           bool // its first reads have been noted
 	kills            *cgroup.Kills
+	// closeCounters ends the KeepOpen of the jail's cgroup.
+	closeCounters func()
 	// capturedBytes is the size of the memory in its last capture. sparse says that it holds far more scratch than that.
 	capturedBytes uint64
 	sparse        atomic.Bool
@@ -72,6 +74,7 @@ func (r *run) close() {
 	r.jail.Close()
 	gauges.Delete(r.gauge.id)
 	r.kills.Close()
+	r.closeCounters()
 	if r.processes != nil {
 		r.processes.Close()
 	}

@@ -3,10 +3,10 @@
 // Invariants:
 //   - Every group is made beneath Own, and so stays within the limits that this process was started under.
 //   - A Group behaves the same on both versions. No other package knows which one is in use.
-//   - A Group holds no descriptor, so it can be named to another process and costs nothing to keep.
+//   - Outside KeepOpen a Group holds no descriptor, so it can be named to another process and costs nothing to keep.
 //   - Reading a counter of a group that has been removed gives zero, not an error.
 //
-// Lock order: Kills.mu, Overruns.mu, Group.mu. Spares.mu is never held with another.
+// Lock order: Kills.mu, Overruns.mu, Group.mu, polledFiles.mu. Spares.mu is never held with another.
 package cgroup
 
 import (
@@ -31,8 +31,7 @@ import (
 // Controllers are the cgroup v1 controllers that every group is made in.
 var Controllers = []string{"memory", "pids", "cpu", "cpuacct", "freezer"}
 
-// A Group is one control group, in every hierarchy that matters. It holds no
-// descriptors and is safe for concurrent use.
+// A Group is one control group, in every hierarchy that matters. It is safe for concurrent use.
 type Group struct {
 	v2     bool
 	dirs   map[string]string // by controller; on v2 they are all the same
@@ -41,6 +40,7 @@ type Group struct {
 	inherited counters
 	// delegated is set once c's children have its v2 controllers.
 	delegated atomic.Bool
+	polled    polledFiles
 
 	// released is set when the directories pass to another Group. To this one they are then gone.
 	mu       sync.RWMutex

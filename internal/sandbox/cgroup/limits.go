@@ -173,9 +173,9 @@ func (c *Group) Memory() (Memory, error) {
 // MemoryTotal is Memory's Total at a fraction of the cost.
 func (c *Group) MemoryTotal() uint64 {
 	if c.v2 {
-		return c.number("memory", "memory.current")
+		return toNumber(c.poll("memory", "memory.current"))
 	}
-	return c.number("memory", "memory.usage_in_bytes")
+	return toNumber(c.poll("memory", "memory.usage_in_bytes"))
 }
 
 // MemoryStall returns for how long, in all, no thread beneath c could run because all waited for memory.
@@ -218,10 +218,10 @@ func (c *Group) RefusedForks() uint64 {
 // CPUMicros returns the CPU time used beneath c.
 func (c *Group) CPUMicros() uint64 {
 	if c.v2 {
-		stat, _ := c.read("cpu", "cpu.stat") // a removed group has used none
+		stat, _ := c.poll("cpu", "cpu.stat") // a removed group has used none
 		return less(field(stat, "usage_usec"), c.inherited.cpuMicros)
 	}
-	return less(c.number("cpuacct", "cpuacct.usage")/1000, c.inherited.cpuMicros)
+	return less(toNumber(c.poll("cpuacct", "cpuacct.usage"))/1000, c.inherited.cpuMicros)
 }
 
 // OOMKills counts the processes of c that were killed for want of memory.
@@ -234,8 +234,10 @@ func (c *Group) OOMKills() uint64 {
 	return field(text, "oom_kill")
 }
 
-func (c *Group) number(controller, file string) uint64 {
-	text, _ := c.read(controller, file) // a removed group counts nothing
+func (c *Group) number(controller, file string) uint64 { return toNumber(c.read(controller, file)) }
+
+// toNumber ignores the error, as a removed group counts nothing.
+func toNumber(text string, _ error) uint64 {
 	n, _ := strconv.ParseUint(text, 10, 64)
 	return n
 }
