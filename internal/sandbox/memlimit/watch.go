@@ -9,6 +9,8 @@ const (
 	// The next look comes before the room that is left can be filled at limitFillRate, in bytes a second.
 	limitFillRate           = 4 << 30
 	soonestLook, latestLook = time.Millisecond, 2 * time.Second
+	// idleBeat is the grain of the looks at idle sandboxes. Waking the daemon for each costs more than the look.
+	idleBeat = 100 * time.Millisecond
 	// An exact count stops the sandbox. So it is made again only after this much change, and takes at most one part
 	// in countShare of the sandbox's time.
 	countAfter, countShare = 256 << 10, 5
@@ -46,8 +48,18 @@ func (l *Limiter) Watch() {
 			}
 		}
 		wait = min(next, latestLook)
-		timer.Reset(wait)
+		timer.Reset(onTheBeat(wait))
 	}
+}
+
+var firstBeat = time.Now()
+
+// onTheBeat shortens the longest wait, so that it ends together with those of other sandboxes.
+func onTheBeat(wait time.Duration) time.Duration {
+	if wait < latestLook {
+		return wait
+	}
+	return wait - (time.Since(firstBeat)+wait)%idleBeat
 }
 
 // look returns how soon the sandbox could be over its limit.
