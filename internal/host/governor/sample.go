@@ -27,6 +27,8 @@ const (
 	// A sandbox is measured after each call, every inCallEvery during one, and otherwise every idleEvery.
 	inCallEvery = 200 * time.Millisecond
 	idleEvery   = 3 * time.Second
+	// stillEvery replaces idleEvery for one that has neither run nor changed in that time. See journal/polling.md.
+	stillEvery = 15 * time.Second
 	// slowEvery is for what takes a pass over all sandboxes: the memory of families, and CPU time.
 	slowEvery = 500 * time.Millisecond
 	// descriptorsEach is the daemon's descriptors for a sandbox and its commands.
@@ -63,6 +65,8 @@ type member struct {
 	// The rest belongs to the loop.
 	sampled    policy.Sandbox
 	measuredAt time.Time
+	// still says that the last measurement found it as it had been idleEvery before, or longer.
+	still bool
 	// lastRan is as its Activity has it, and cpuRan what that was when its CPU time was last read.
 	lastRan, cpuRan time.Time
 }
@@ -177,7 +181,11 @@ func (l *loop) mayHaveChanged(m *member) bool {
 		return age >= inCallEvery
 	}
 	calledSince := m.sampled.LastCall > m.measuredAt.Sub(l.began)
-	return !m.sampled.Parked && (calledSince || m.changed.Load() || age >= idleEvery)
+	every := idleEvery
+	if m.still && m.measuredAt.Sub(m.lastRan) >= idleEvery {
+		every = stillEvery
+	}
+	return !m.sampled.Parked && (calledSince || m.changed.Load() || age >= every)
 }
 
 // sampleActivity reads what costs no system call.
@@ -216,9 +224,10 @@ func (l *loop) sampleActivity(m *member) {
 var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Background: jail.Background, policy.Throttled: jail.Throttled}
 
 func (m *member) measureMemory() {
-	m.changed.Store(false)
+	undisturbed := !m.changed.Swap(false) && time.Since(m.measuredAt) >= idleEvery
 	m.measuredAt = time.Now()
 	memory := m.Resources.Memory()
+	m.still = undisturbed && memory.Private == m.sampled.Private
 	m.sampled.Private = memory.Private
 	m.sampled.Cached = memory.Total - memory.Private
 	m.sampled.Offloadable = less(memory.Private, memory.Kernel+m.kept.Load())
