@@ -36,7 +36,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Restored memory, and the cure](memory-mapping.md), and
 - [Giving back written memory without ending the processes](packed-memory.md), both overturned by
 - [The pager](pager.md), and [what it costs](pager-cost.md)
-- [A memory limit that counts what is shared or offloaded](memory-limit.md)
+- [A memory limit that counts what is shared or offloaded](memory-limit.md), and [what polling costs a dense host](polling.md)
 - [Descriptors: one shared table, and no kernel state that programs cannot see](descriptors.md)
 - [Which hosts can take a snapshot](machine-classes.md)
 - [An outside judge: CRIU's ZDTM suite](zdtm.md)
