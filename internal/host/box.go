@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -332,7 +331,28 @@ func (h *Host) failLocked(b *box, cause error) {
 		return ledger.Commit{}, nil
 	})
 	if err != nil && b.record != nil && !b.record.Destroyed {
-		h.die(fmt.Errorf("recording the loss of sandbox %s: %w", b.id, err))
+		slog.Error("a sandbox's loss cannot be recorded", "sandbox", b.id, "error", err)
+		h.unrecorded.Store(b.id, loss{b.record.Generation, failure})
+		h.recallLossLocked(b)
+	}
+}
+
+// A loss is the end of one generation of a sandbox.
+type loss struct {
+	generation uint64
+	failure    *api.Failure
+}
+
+// recallLossLocked makes b's record show a loss that etcd would not take, so that the sandbox never starts again in that generation.
+func (h *Host) recallLossLocked(b *box) {
+	kept, ok := h.unrecorded.Load(b.id)
+	if !ok {
+		return
+	}
+	if r, lost := b.record, kept.(loss); r == nil || r.Incarnation != h.self.ID || r.Generation != lost.generation {
+		h.unrecorded.Delete(b.id)
+	} else if r.Failed == nil {
+		r.Lose(lost.failure)
 	}
 }
 
@@ -399,6 +419,7 @@ func (h *Host) rereadLocked(b *box) error {
 	records, err := h.ledger.GetSandboxes(h.life, []string{b.id})
 	if err == nil {
 		b.record = records[0]
+		h.recallLossLocked(b)
 	}
 	return err
 }
@@ -458,6 +479,9 @@ func (h *Host) withBoxes(ctx context.Context, ids []string, fn func([]*box) erro
 	assumeLocked(boxes, toClaim)
 	if err := h.readLocked(ctx, boxes); err != nil {
 		return err
+	}
+	for _, b := range boxes {
+		h.recallLossLocked(b)
 	}
 	return fn(boxes)
 }

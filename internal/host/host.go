@@ -121,6 +121,8 @@ type Host struct {
 	stillStored  sync.Map
 	disk         *health.Disk
 	store        health.Store
+	// unrecorded has, by sandbox, each loss that etcd would not take.
+	unrecorded sync.Map
 	// load is the latest report; renewals must not wait to make one.
 	load atomic.Pointer[api.Load]
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
@@ -14,10 +15,8 @@ var errStoreAway = errors.New("the store does not answer")
 // Collect runs one whole cycle of expiry, compaction and collection. Once the garbage has gone, it does not wait
 // out an outage of the store: what is left only saves space, and is also done in the background.
 func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.CollectResponse, error) {
-	if err := j.expire(ctx); err != nil {
-		return nil, err
-	}
-	if err := j.ledger.Tidy(ctx, j.clock); err != nil {
+	// A record that etcd will not change is a problem in the status, and no reason to keep others' garbage.
+	if err := errors.Join(j.expire(ctx), j.ledger.Tidy(ctx, j.clock)); err != nil && !errors.Is(err, ledger.ErrInvalid) {
 		return nil, err
 	}
 	// Collecting first makes room for compaction, and shows that the store is ours.

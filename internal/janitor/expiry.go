@@ -2,6 +2,7 @@ package janitor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -53,13 +54,8 @@ type expiry struct {
 // expire also reminds hosts of their tombstones.
 func (j *Janitor) expire(ctx context.Context) error {
 	e := &expiry{Janitor: j, silent: map[ledger.IncarnationID]bool{}, sleepy: map[ledger.IncarnationID][]*ledger.Sandbox{}}
-	if err := j.ledger.Expire(ctx, j.clock, func(overdue []*ledger.Sandbox) []*ledger.Sandbox { return e.judge(ctx, overdue) }); err != nil {
-		return err
-	}
-	waiting, err := j.ledger.Tombstones(ctx)
-	if err != nil {
-		return err
-	}
+	expiryErr := j.ledger.Expire(ctx, j.clock, func(overdue []*ledger.Sandbox) []*ledger.Sandbox { return e.judge(ctx, overdue) })
+	waiting, tombstonesErr := j.ledger.Tombstones(ctx)
 	var calls errgroup.Group
 	calls.SetLimit(hostsAtOnce)
 	for id, sandboxes := range waiting {
@@ -83,7 +79,7 @@ func (j *Janitor) expire(ctx context.Context) error {
 			return nil
 		})
 	}
-	return calls.Wait()
+	return errors.Join(expiryErr, tombstonesErr, calls.Wait())
 }
 
 // judge returns those of the running sandboxes that are to be destroyed.

@@ -79,8 +79,8 @@ type Janitor struct {
 	// storeUnchecked says that checkStore has not succeeded since the janitor last registered.
 	storeUnchecked atomic.Bool
 	// lifecycleProblem is set while a rule of the bucket can destroy saved state.
-	lifecycleProblem    atomic.Pointer[string]
-	purging, forgetting choreState
+	lifecycleProblem              atomic.Pointer[string]
+	purging, forgetting, expiring choreState
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)
 	// doubt is cache.DoubtFor, but in tests.
@@ -152,7 +152,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
-	every("expiry", expiryInterval, 0, j.ifFirst(j.expire))
+	every("expiry", expiryInterval, 0, j.chore(&j.expiring, j.expire))
 	every("runs", expiryInterval, 0, j.ifFirst(j.tendRuns()))
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.chore(&j.forgetting, (&history{ledger: j.ledger}).checkedStep))
@@ -218,7 +218,7 @@ func (j *Janitor) load() *api.Load {
 	if j.wrongStore.Load() {
 		load.Problems = []string{api.FailureOf(errWrongStore).Message}
 	}
-	for _, problem := range []*string{j.lifecycleProblem.Load(), j.purging.problem.Load(), j.forgetting.problem.Load()} {
+	for _, problem := range []*string{j.lifecycleProblem.Load(), j.purging.problem.Load(), j.forgetting.problem.Load(), j.expiring.problem.Load()} {
 		if problem != nil {
 			load.Problems = append(load.Problems, *problem)
 		}

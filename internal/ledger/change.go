@@ -64,6 +64,17 @@ func (c *change) write(other *change) {
 	}
 }
 
+// takeOver is write for a record that takes the place of one that c removes. An index entry that both have is left as it is:
+// etcd rejects a transaction that writes a key twice.
+func (c *change) takeOver(heir *change) {
+	heir.writes = slices.DeleteFunc(heir.writes, func(put kv.Op) bool {
+		before := len(c.writes)
+		c.writes = slices.DeleteFunc(c.writes, func(op kv.Op) bool { return op.Kind == kv.KindDelete && op.Key == put.Key })
+		return len(c.writes) < before && put.Value == nil
+	})
+	c.write(heir)
+}
+
 // reindex writes the difference between two sets of index entries.
 func (c *change) reindex(before, after []string) {
 	for _, key := range before {

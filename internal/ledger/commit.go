@@ -320,7 +320,7 @@ func (l *Ledger) Destroy(ctx context.Context, ids []string) ([]*Sandbox, error) 
 	return l.destroyIf(ctx, ids, func(*Sandbox) bool { return true })
 }
 
-func (l *Ledger) destroyIf(ctx context.Context, ids []string, doomed func(*Sandbox) bool) (tombstones []*Sandbox, err error) {
+func (l *Ledger) destroyIf(ctx context.Context, ids []string, doomed func(*Sandbox) bool) (tombstones []*Sandbox, failure error) {
 	for len(ids) > 0 {
 		records, err := l.GetSandboxes(ctx, ids)
 		if err != nil {
@@ -350,11 +350,11 @@ func (l *Ledger) destroyIf(ctx context.Context, ids []string, doomed func(*Sandb
 			case errors.Is(err, ErrConflict):
 				ids = append(ids, subjects[i].ID)
 			case err != nil:
-				return tombstones, err
+				failure = err
 			case commits[i].Put != nil:
 				tombstones = append(tombstones, subjects[i])
 			}
 		}
 	}
-	return tombstones, nil
+	return tombstones, failure
 }

@@ -20,6 +20,7 @@ const LapsedLife = 24 * time.Hour
 
 // Expire deletes the snapshots whose time is up, and applies the rules above to sandboxes. It gives those that are running
 // and overdue to judge, a page at a time, and destroys those that it returns unless they have been renewed meanwhile.
+// A record that cannot be changed is reported, and holds up no other.
 func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox) []*Sandbox) error {
 	now := clock.Now()
 	// An index entry is written only when the end changes. One that is not on the page has just been.
@@ -27,7 +28,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 		rev, listed := page[prefix+timeKey(end)+id]
 		return listed && !end.IsZero() && clock.Over(rev, life, end)
 	}
-	err := l.eachPage(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
+	sandboxesErr := l.sweep(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
 		records, err := l.GetSandboxes(ctx, idsUnder(suffixes(pairs, sandboxExpiryPrefix, timeLen)))
 		if err != nil {
 			return err
@@ -64,10 +65,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 			return errors.Is(err, ErrFull) // it stays as it is until there is room
 		})))
 	})
-	if err != nil {
-		return err
-	}
-	return l.eachPage(ctx, due(snapshotExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
+	snapshotsErr := l.sweep(ctx, due(snapshotExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
 		records, err := getAll(ctx, l, snapshotPrefix, suffixes(pairs, snapshotExpiryPrefix, timeLen), decodeSnapshot)
 		if err != nil {
 			return err
@@ -81,6 +79,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 		}
 		return unlessConflict(l.CommitEach(ctx, commits))
 	})
+	return errors.Join(sandboxesErr, snapshotsErr)
 }
 
 // destroyUnchanged passes over a sandbox that has been written since it was read. It is judged again in the next round.

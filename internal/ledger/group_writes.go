@@ -14,7 +14,7 @@ import (
 
 // A process has one write of a group under way at a time. Commits that name its members wait meanwhile, and then go
 // together, as a bundle. A bundle is sent again only after etcd has refused it: without the commit that was to blame,
-// or on the newer version of the group that came with the refusal.
+// on the newer version of the group that came with the refusal, or one commit at a time if it was invalid.
 
 // A memberEdit is what a commit does to a member: it replaces it, deletes it, or only needs it unchanged.
 type memberEdit struct {
@@ -193,6 +193,9 @@ func (w *groupWrites) takeBundles() (bundles []*bundle) {
 
 // add reports whether r can go with the others, as the first always does. See lanes.takeLocked.
 func (b *bundle) add(r *request) bool {
+	if len(b.requests) > 0 && (r.alone || b.requests[0].alone) {
+		return false
+	}
 	written := map[string]bool{}
 	for _, guard := range r.guards {
 		written[guard.Key] = false
@@ -319,7 +322,7 @@ func (c *change) editGroup(was *group, edits []*memberEdit) error {
 			if err := alone.putAlone(*m.next); err != nil {
 				return err
 			}
-			c.write(&alone)
+			c.takeOver(&alone)
 		}
 	}
 	return nil
@@ -356,6 +359,8 @@ func (w *groupWrites) settle(b *bundle, rev int64, err error) {
 			r.finish(0, r.refusals[refusal.guard])
 		case refused || stale:
 			again = append(again, r)
+		case errors.Is(err, ErrInvalid) && len(b.requests) > 1:
+			r.alone, again = true, append(again, r)
 		default:
 			r.finish(rev, err)
 		}

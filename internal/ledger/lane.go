@@ -48,8 +48,18 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 		txn.Then = append(txn.Then, witness.raise()...)
 	}
 	res, unsure, err := l.sendUntilAnswered(ctx, txn)
+	if rejection := err; errors.Is(rejection, kv.ErrRejected) {
+		if !unsure {
+			return l.sendSingly(ctx, ln, batch, rejection)
+		}
+		// Another member of etcd may have taken an earlier try. A batch with no changes and no number shuts that out, or finds it.
+		if res, _, err = l.sendUntilAnswered(ctx, (&lane{key: ln.key, rev: ln.rev, used: ln.used}).txn(nil)); err == nil && res.Succeeded {
+			ln.rev = res.Rev
+			return l.sendSingly(ctx, ln, batch, rejection)
+		}
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrUnknown, err)
 	}
 	if res.Succeeded {
 		if ln.rev = res.Rev; witness != nil {
@@ -81,18 +91,24 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 	return l.replay(ctx, now.Rev, batch)
 }
 
+// sendSingly is send for a batch that etcd has rejected, so that only the change that is to blame fails.
+func (l *Ledger) sendSingly(ctx context.Context, ln *lane, batch []*request, rejection error) error {
+	if len(batch) == 1 {
+		return invalid("%v", rejection)
+	}
+	for i, r := range batch {
+		if err := l.send(ctx, ln, batch[i:i+1]); err != nil {
+			r.err = err
+		}
+	}
+	return nil
+}
+
 // sendUntilAnswered also reports whether any try went unanswered.
 func (l *Ledger) sendUntilAnswered(ctx context.Context, txn kv.Txn) (res kv.Result, unsure bool, err error) {
 	for try := 0; ; try++ {
-		res, err = l.try(ctx, try, txn, l.timeout(try))
-		rejected := errors.Is(err, kv.ErrRejected)
-		switch {
-		case err == nil:
-			return res, try > 0, nil
-		case rejected && try == 0:
-			return res, false, invalid("%v", err)
-		case rejected || ctx.Err() != nil:
-			return res, true, fmt.Errorf("%w: %w", ErrUnknown, err)
+		if res, err = l.try(ctx, try, txn, l.timeout(try)); err == nil || errors.Is(err, kv.ErrRejected) || ctx.Err() != nil {
+			return res, try > 0, err
 		}
 	}
 }

@@ -46,6 +46,8 @@ type request struct {
 	then func()
 	// batch is what it was sent with, under lanes.mu.
 	batch []*request
+	// alone keeps it out of others' bundles. It is under groupWrites.mu.
+	alone bool
 	// Set before done is closed.
 	rev int64
 	err error

@@ -45,6 +45,16 @@ func (l *Ledger) eachPage(ctx context.Context, op kv.Op, do func([]kv.Pair) erro
 	}
 }
 
+// sweep is eachPage for work on unrelated records. A page that fails keeps no later one from its turn.
+func (l *Ledger) sweep(ctx context.Context, op kv.Op, do func([]kv.Pair) error) error {
+	var failure error
+	err := l.eachPage(ctx, op, func(pairs []kv.Pair) error {
+		failure = cmp.Or(do(pairs), failure)
+		return nil
+	})
+	return cmp.Or(err, failure)
+}
+
 func suffixes(pairs []kv.Pair, prefix string, skip int) []string {
 	names := make([]string, len(pairs))
 	for i, p := range pairs {
@@ -67,7 +77,7 @@ func revisions(pairs []kv.Pair) map[string]int64 {
 // the others by incarnation.
 func (l *Ledger) Tombstones(ctx context.Context) (map[IncarnationID][]string, error) {
 	waiting := map[IncarnationID][]string{}
-	return waiting, l.eachPage(ctx, kv.Prefix(tombstonePrefix).Keys(), func(pairs []kv.Pair) error {
+	return waiting, l.sweep(ctx, kv.Prefix(tombstonePrefix).Keys(), func(pairs []kv.Pair) error {
 		left, err := l.destroyIf(ctx, suffixes(pairs, tombstonePrefix, 0), func(s *Sandbox) bool { return s.Destroyed })
 		for _, s := range left {
 			waiting[s.Incarnation] = append(waiting[s.Incarnation], s.ID)
@@ -83,14 +93,14 @@ func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 	return errors.Join(
 		l.closeOrphanedUploads(ctx),
 		l.removeStamps(ctx),
-		l.eachPage(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {
+		l.sweep(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {
 			return inChunks(ctx, hints, kv.MaxOps/2, func(ctx context.Context, _ int, hints []kv.Pair) error {
 				return l.retireFamilies(ctx, hints, now)
 			})
 		}),
 		l.forget(ctx, clock, forgetPrefix, familyPrefix, ForkMemory),
 		l.forget(ctx, clock, spentExpiryPrefix, spentPrefix, KeyMemory),
-		l.eachPage(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
+		l.sweep(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
 			return l.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
 				var m recordpb.Lane
 				return unmarshal(p, &m) != nil && string(p.Value) != barValue || !clock.Over(p.Rev, laneLifetime, decodeTime(m.Used).Add(laneLifetime))
@@ -100,7 +110,7 @@ func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 
 // forget deletes the keys under prefix whose entries in a time index have lasted for memory.
 func (l *Ledger) forget(ctx context.Context, clock Clock, index, prefix string, memory time.Duration) error {
-	return l.eachPage(ctx, due(index, clock.Now()), func(pairs []kv.Pair) error {
+	return l.sweep(ctx, due(index, clock.Now()), func(pairs []kv.Pair) error {
 		pairs = slices.DeleteFunc(pairs, func(p kv.Pair) bool { return !clock.Over(p.Rev, memory, timeIn(p.Key, index)) })
 		changes := make([]*change, len(pairs))
 		for i, p := range pairs {
