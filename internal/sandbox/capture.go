@@ -222,7 +222,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)
 	}
-	manifest := &snapshot.Manifest{Files: at.tree, Memory: at.image.Memory, State: state}
+	manifest := &snapshot.Manifest{Files: at.tree.Reserving(at.image.Room.HighestUnlinked), Memory: at.image.Memory, State: state}
 	if !at.outline {
 		manifest.WorkingSet, manifest.Usual = s.hints.workingSet(ctx, at.image.Memory), s.hints.usualFiles(ctx)
 	}

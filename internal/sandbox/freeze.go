@@ -164,6 +164,7 @@ func (f *freeze) write(ctx context.Context) (*Capture, error) {
 // It returns what replaces tried, which may be nil.
 func (f *freeze) kill(ctx context.Context, tried *Capture) (c *Capture, err error) {
 	s, r, c := f.sandbox, f.run, tried
+	highestUnlinked := f.at.image.Room.HighestUnlinked // a failure below leaves no image
 	if f.pending.Consumes() {
 		c, err = f.consume(ctx, tried)
 	}
@@ -182,6 +183,7 @@ func (f *freeze) kill(ctx context.Context, tried *Capture) (c *Capture, err erro
 		s.commands.Mark(f.resetMarks)
 	}
 	r.jail.Network().Doom()
+	s.Disks.main.Reserve(highestUnlinked)
 	frozen.Kill()
 	s.launcher.retire(r)
 	if c != nil {

@@ -193,6 +193,7 @@ func (c *capture) run() (err error) {
 	if c.next.tree = root.Dir.WithSelf(root); c.next.tree.Hash() == c.tree.WithSelf(attached).Hash() {
 		c.next.tree = c.tree
 	}
+	c.next.tree = c.next.tree.Reserving(max(c.tree.MaxIno(), c.reserved))
 	return nil
 }
 

@@ -54,6 +54,8 @@ type Disk struct {
 	everFailed atomic.Bool
 	last       *layer       // as of the last Capture
 	capturedAt atomic.Int64 // last.began
+	// reserved is the highest number that Reserve was given, and steered the one above which it has ext4 go on.
+	reserved, steered uint64
 
 	mu       sync.RWMutex // write-locked only to close
 	upper    *upper       // nil once closed

@@ -163,32 +163,7 @@ func (u *upper) close() error {
 	return errors.Join(err, u.image.Close())
 }
 
-// numbering gives a file born in the upper layer its number in a tree. That is
-// the number it has now, unless a file of the lower tree may have it too: the high
-// bits tell the two apart here, but would not in a child.
-type numbering struct {
-	taken uint64 // the lower tree's highest
-	shift uint64 // past both that and the upper layer's
-}
-
-func (n numbering) of(ino uint64) uint64 {
-	if ino > n.taken {
-		return ino
-	}
-	return ino + n.shift
-}
-
-var warnUnsteered, warnUnreserved sync.Once
-
-// steer makes ext4 number new files from just above taken, for as long as it has such numbers.
-func (u *upper) steer(taken uint64) numbering {
-	if taken < u.inodes {
-		if err := u.tune("inode_goal", taken+1); err != nil {
-			warnUnsteered.Do(func() { slog.Warn("disk: new files' inode numbers will change across a fork", "err", err) })
-		}
-	}
-	return numbering{taken: taken, shift: max(taken, u.inodes)}
-}
+var warnUnreserved sync.Once
 
 var (
 	// triedLoops has the numbers of the devices that our own goroutines are trying. They must not take turns:

@@ -85,7 +85,7 @@ func Graft(ctx context.Context, r Reader, sink pack.Sink, onto Tree, path string
 		err = fmt.Errorf("%w at %s: grafts of grafts have used up the inode numbers; copy the files instead", ErrBadGraft, path)
 	}
 	top.Dir.self = onto.self
-	return top.Dir, err
+	return top.Dir.Reserving(g.taken), err
 }
 
 type graft struct {

@@ -48,8 +48,16 @@ func (s *summary) add(e *Entry) {
 	s.hasLinks = s.hasLinks || e.Nlink > 1 && e.Mode&syscall.S_IFMT != syscall.S_IFDIR || e.Dir.hasLinks
 }
 
-// MaxIno returns the highest inode number below the directory.
+// MaxIno returns the highest inode number below the directory, or that it has reserved. New files are numbered above it.
 func (s summary) MaxIno() uint64 { return s.maxIno }
+
+// Reserving returns a top directory whose MaxIno is at least ino, as a process may know a deleted file by that number.
+func (t Tree) Reserving(ino uint64) Tree {
+	if !t.IsEmpty() {
+		t.maxIno = max(t.maxIno, ino)
+	}
+	return t
+}
 
 // HasXattrs reports whether anything below the directory has extended attributes.
 func (s summary) HasXattrs() bool { return s.hasXattrs }

@@ -20,6 +20,9 @@ type Room struct {
 	Inherited int64
 	// Free is what the disk had left.
 	Free int64
+	// HighestUnlinked is the highest inode number of an unlinked file of the disk, which no new file may get.
+	// A tree keeps it, so it is zero in a Room that was stored.
+	HighestUnlinked uint64
 }
 
 const blockSize = 4096
@@ -75,6 +78,9 @@ func (c *Capture) measureGhosts(disk uint64) {
 	for key, index := range c.ghosts {
 		// An inherited file's number has high bits.
 		own[index] = key.dev == disk && (own[index] || snapshot.TreeInode(key.ino) == key.ino)
+		if key.dev == disk {
+			c.room.HighestUnlinked = max(c.room.HighestUnlinked, snapshot.TreeInode(key.ino))
+		}
 	}
 	for i, ghost := range c.state.Ghosts {
 		if len(ghost.Attributes.GetExtended()) > 0 && !ghost.inMemory() {
