@@ -490,7 +490,7 @@ type HostBatch struct {
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
 	// For Resume: as in BatchRequest.
 	OrFilesOnly bool `protobuf:"varint,36,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
-	// From Drain: whose sandboxes they are.
+	// To and from Drain: whose sandboxes they are.
 	Incarnation string `protobuf:"bytes,66,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// For Resume: as in StartRequest.
 	Elsewhere bool `protobuf:"varint,67,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
@@ -507,7 +507,11 @@ type HostBatch struct {
 	// For Resume: the records of those that were paused when the gateway read them.
 	Copies []*RecordCopy `protobuf:"bytes,170,rep,name=copies,proto3" json:"copies,omitempty"`
 	// For Destroy: they have no tombstones. Any that another call is using is left alone, and is MOVED.
-	IfIdle        bool                `protobuf:"varint,171,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	IfIdle bool `protobuf:"varint,171,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	// For Pause and Resume: those that the call names. A sandbox that no longer has them is NOT_FOUND.
+	Labels map[string]string `protobuf:"bytes,172,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For Resume: as in BatchRequest.
+	Generations   map[string]uint64   `protobuf:"bytes,173,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -662,11 +666,104 @@ func (x *HostBatch) GetIfIdle() bool {
 	return false
 }
 
+func (x *HostBatch) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *HostBatch) GetGenerations() map[string]uint64 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
 func (x *HostBatch) GetServices() map[string]*Service {
 	if x != nil {
 		return x.Services
 	}
 	return nil
+}
+
+// An Answer is what a spent key remembers of how its call ended. An empty one is a success.
+type Answer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	Image   *Image                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	Renewal *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// The generation that a rollback made.
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The incarnation that a drain found.
+	Incarnation   string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_api_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_api_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Answer) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *Answer) GetImage() *Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *Answer) GetRenewal() *Renewal {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
+}
+
+func (x *Answer) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Answer) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
 }
 
 // A key of etcd's, as it was read.
@@ -681,7 +778,7 @@ type RecordCopy struct {
 
 func (x *RecordCopy) Reset() {
 	*x = RecordCopy{}
-	mi := &file_api_host_proto_msgTypes[8]
+	mi := &file_api_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +790,7 @@ func (x *RecordCopy) String() string {
 func (*RecordCopy) ProtoMessage() {}
 
 func (x *RecordCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[8]
+	mi := &file_api_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +803,7 @@ func (x *RecordCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCopy.ProtoReflect.Descriptor instead.
 func (*RecordCopy) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{8}
+	return file_api_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordCopy) GetKey() string {
@@ -740,7 +837,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_api_host_proto_msgTypes[9]
+	mi := &file_api_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +849,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[9]
+	mi := &file_api_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +862,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{9}
+	return file_api_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Life) GetTtl() *durationpb.Duration {
@@ -791,7 +888,7 @@ type HostOutcomes struct {
 
 func (x *HostOutcomes) Reset() {
 	*x = HostOutcomes{}
-	mi := &file_api_host_proto_msgTypes[10]
+	mi := &file_api_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +900,7 @@ func (x *HostOutcomes) String() string {
 func (*HostOutcomes) ProtoMessage() {}
 
 func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_host_proto_msgTypes[10]
+	mi := &file_api_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +913,7 @@ func (x *HostOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostOutcomes.ProtoReflect.Descriptor instead.
 func (*HostOutcomes) Descriptor() ([]byte, []int) {
-	return file_api_host_proto_rawDescGZIP(), []int{10}
+	return file_api_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostOutcomes) GetOutcomes() []*Outcome {
@@ -863,7 +960,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc2\x06\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc6\b\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -881,15 +978,31 @@ const file_api_host_proto_rawDesc = "" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
 	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x120\n" +
 	"\x06copies\x18\xaa\x01 \x03(\v2\x17.forkyard.v1.RecordCopyR\x06copies\x12\x18\n" +
-	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12A\n" +
+	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12;\n" +
+	"\x06labels\x18\xac\x01 \x03(\v2\".forkyard.v1.HostBatch.LabelsEntryR\x06labels\x12J\n" +
+	"\vgenerations\x18\xad\x01 \x03(\v2'.forkyard.v1.HostBatch.GenerationsEntryR\vgenerations\x12A\n" +
 	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x1aK\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\x1aQ\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.forkyard.v1.LifeR\x05value:\x028\x01\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10GenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aQ\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"\xd4\x01\n" +
+	"\x06Answer\x12.\n" +
+	"\afailure\x18\x01 \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12(\n" +
+	"\x05image\x18\x02 \x01(\v2\x12.forkyard.v1.ImageR\x05image\x12.\n" +
+	"\arenewal\x18\x03 \x01(\v2\x14.forkyard.v1.RenewalR\arenewal\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\tR\vincarnation\"P\n" +
 	"\n" +
 	"RecordCopy\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -899,7 +1012,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x8c\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x90\n" +
 	"\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
@@ -920,8 +1033,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\fListPastLogs\x12\x1c.forkyard.v1.PastLogsRequest\x1a\x15.forkyard.v1.PastLogs\x126\n" +
 	"\x05Graft\x12\x19.forkyard.v1.GraftRequest\x1a\x12.forkyard.v1.Empty\x120\n" +
 	"\aGetLoad\x12\x12.forkyard.v1.Empty\x1a\x11.forkyard.v1.Load\x122\n" +
-	"\x05Evict\x12\x15.forkyard.v1.Eviction\x1a\x12.forkyard.v1.Empty\x123\n" +
-	"\x05Drain\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12D\n" +
+	"\x05Evict\x12\x15.forkyard.v1.Eviction\x1a\x12.forkyard.v1.Empty\x127\n" +
+	"\x05Drain\x12\x16.forkyard.v1.HostBatch\x1a\x16.forkyard.v1.HostBatch\x12D\n" +
 	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01B\"Z github.com/forkyard/forkyard/apib\x06proto3"
 
 var (
@@ -936,7 +1049,7 @@ func file_api_host_proto_rawDescGZIP() []byte {
 	return file_api_host_proto_rawDescData
 }
 
-var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_host_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_host_proto_goTypes = []any{
 	(*ReserveRequest)(nil),        // 0: forkyard.v1.ReserveRequest
 	(*ReserveResponse)(nil),       // 1: forkyard.v1.ReserveResponse
@@ -946,96 +1059,106 @@ var file_api_host_proto_goTypes = []any{
 	(*FetchRequest)(nil),          // 5: forkyard.v1.FetchRequest
 	(*Eviction)(nil),              // 6: forkyard.v1.Eviction
 	(*HostBatch)(nil),             // 7: forkyard.v1.HostBatch
-	(*RecordCopy)(nil),            // 8: forkyard.v1.RecordCopy
-	(*Life)(nil),                  // 9: forkyard.v1.Life
-	(*HostOutcomes)(nil),          // 10: forkyard.v1.HostOutcomes
-	nil,                           // 11: forkyard.v1.PastLogsRequest.LabelsEntry
-	nil,                           // 12: forkyard.v1.HostBatch.LivesEntry
-	nil,                           // 13: forkyard.v1.HostBatch.ServicesEntry
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*Graft)(nil),                 // 15: forkyard.v1.Graft
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Outcome)(nil),               // 17: forkyard.v1.Outcome
-	(*Service)(nil),               // 18: forkyard.v1.Service
-	(*Empty)(nil),                 // 19: forkyard.v1.Empty
-	(*TakeSnapshotRequest)(nil),   // 20: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),       // 21: forkyard.v1.RollbackRequest
-	(*UpdateRequest)(nil),         // 22: forkyard.v1.UpdateRequest
-	(*Target)(nil),                // 23: forkyard.v1.Target
-	(*GetRequest)(nil),            // 24: forkyard.v1.GetRequest
-	(*ImportImageRequest)(nil),    // 25: forkyard.v1.ImportImageRequest
-	(*Snapshot)(nil),              // 26: forkyard.v1.Snapshot
-	(*GuestResponse)(nil),         // 27: forkyard.v1.GuestResponse
-	(*Usage)(nil),                 // 28: forkyard.v1.Usage
-	(*CommandLog)(nil),            // 29: forkyard.v1.CommandLog
-	(*PastLogs)(nil),              // 30: forkyard.v1.PastLogs
-	(*Load)(nil),                  // 31: forkyard.v1.Load
-	(*Image)(nil),                 // 32: forkyard.v1.Image
+	(*Answer)(nil),                // 8: forkyard.v1.Answer
+	(*RecordCopy)(nil),            // 9: forkyard.v1.RecordCopy
+	(*Life)(nil),                  // 10: forkyard.v1.Life
+	(*HostOutcomes)(nil),          // 11: forkyard.v1.HostOutcomes
+	nil,                           // 12: forkyard.v1.PastLogsRequest.LabelsEntry
+	nil,                           // 13: forkyard.v1.HostBatch.LivesEntry
+	nil,                           // 14: forkyard.v1.HostBatch.LabelsEntry
+	nil,                           // 15: forkyard.v1.HostBatch.GenerationsEntry
+	nil,                           // 16: forkyard.v1.HostBatch.ServicesEntry
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*Graft)(nil),                 // 18: forkyard.v1.Graft
+	(*Failure)(nil),               // 19: forkyard.v1.Failure
+	(*Image)(nil),                 // 20: forkyard.v1.Image
+	(*Renewal)(nil),               // 21: forkyard.v1.Renewal
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*Outcome)(nil),               // 23: forkyard.v1.Outcome
+	(*Service)(nil),               // 24: forkyard.v1.Service
+	(*Empty)(nil),                 // 25: forkyard.v1.Empty
+	(*TakeSnapshotRequest)(nil),   // 26: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),       // 27: forkyard.v1.RollbackRequest
+	(*UpdateRequest)(nil),         // 28: forkyard.v1.UpdateRequest
+	(*Target)(nil),                // 29: forkyard.v1.Target
+	(*GetRequest)(nil),            // 30: forkyard.v1.GetRequest
+	(*ImportImageRequest)(nil),    // 31: forkyard.v1.ImportImageRequest
+	(*Snapshot)(nil),              // 32: forkyard.v1.Snapshot
+	(*GuestResponse)(nil),         // 33: forkyard.v1.GuestResponse
+	(*Usage)(nil),                 // 34: forkyard.v1.Usage
+	(*CommandLog)(nil),            // 35: forkyard.v1.CommandLog
+	(*PastLogs)(nil),              // 36: forkyard.v1.PastLogs
+	(*Load)(nil),                  // 37: forkyard.v1.Load
 }
 var file_api_host_proto_depIdxs = []int32{
-	14, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
-	14, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
-	11, // 2: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
-	15, // 3: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
-	15, // 4: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
-	14, // 5: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	14, // 6: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
-	12, // 7: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
-	14, // 8: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
-	8,  // 9: forkyard.v1.HostBatch.copies:type_name -> forkyard.v1.RecordCopy
-	13, // 10: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
-	14, // 11: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
-	16, // 12: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	17, // 13: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	9,  // 14: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	18, // 15: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
-	0,  // 16: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 17: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	7,  // 18: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	5,  // 19: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	7,  // 20: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	7,  // 21: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	7,  // 22: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	19, // 23: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	7,  // 24: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	20, // 25: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	21, // 26: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	22, // 27: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	23, // 28: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	24, // 29: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	24, // 30: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	3,  // 31: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
-	4,  // 32: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
-	19, // 33: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	6,  // 34: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	19, // 35: forkyard.v1.Host.Drain:input_type -> forkyard.v1.Empty
-	25, // 36: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 37: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	10, // 38: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	10, // 39: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	19, // 40: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	10, // 41: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	10, // 42: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	7,  // 43: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	7,  // 44: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	10, // 45: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	26, // 46: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	27, // 47: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	27, // 48: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	28, // 49: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	29, // 50: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	29, // 51: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	30, // 52: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
-	19, // 53: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
-	31, // 54: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	19, // 55: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	7,  // 56: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	32, // 57: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	37, // [37:58] is the sub-list for method output_type
-	16, // [16:37] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
+	17, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
+	12, // 2: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
+	18, // 3: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
+	18, // 4: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
+	17, // 5: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	17, // 6: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	13, // 7: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
+	17, // 8: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
+	9,  // 9: forkyard.v1.HostBatch.copies:type_name -> forkyard.v1.RecordCopy
+	14, // 10: forkyard.v1.HostBatch.labels:type_name -> forkyard.v1.HostBatch.LabelsEntry
+	15, // 11: forkyard.v1.HostBatch.generations:type_name -> forkyard.v1.HostBatch.GenerationsEntry
+	16, // 12: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
+	19, // 13: forkyard.v1.Answer.failure:type_name -> forkyard.v1.Failure
+	20, // 14: forkyard.v1.Answer.image:type_name -> forkyard.v1.Image
+	21, // 15: forkyard.v1.Answer.renewal:type_name -> forkyard.v1.Renewal
+	17, // 16: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	22, // 17: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	23, // 18: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	10, // 19: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	24, // 20: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
+	0,  // 21: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 22: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	7,  // 23: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	5,  // 24: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	7,  // 25: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	7,  // 26: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	7,  // 27: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	25, // 28: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	7,  // 29: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	26, // 30: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	27, // 31: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	28, // 32: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	29, // 33: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	30, // 34: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	30, // 35: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	3,  // 36: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
+	4,  // 37: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
+	25, // 38: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	6,  // 39: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	7,  // 40: forkyard.v1.Host.Drain:input_type -> forkyard.v1.HostBatch
+	31, // 41: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 42: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	11, // 43: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	11, // 44: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	25, // 45: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	11, // 46: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	11, // 47: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	7,  // 48: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	7,  // 49: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	11, // 50: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	32, // 51: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	33, // 52: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	33, // 53: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	34, // 54: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	35, // 55: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	35, // 56: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	36, // 57: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
+	25, // 58: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
+	37, // 59: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	25, // 60: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	7,  // 61: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	20, // 62: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	42, // [42:63] is the sub-list for method output_type
+	21, // [21:42] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }
@@ -1050,7 +1173,7 @@ func file_api_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_host_proto_rawDesc), len(file_api_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,8 +8,9 @@
 // JSON, behind the header "X-API-Key".
 //
 // Every call that changes something takes a key chosen by the client. Repeating
-// a call with its key never does the work twice. A key is remembered for at least
-// ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
+// a call with its key never does the work twice, and once a call has been answered,
+// no try of it touches anything newer. So each call needs a key of its own. A key is
+// remembered for at least ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
 // sandbox remembers only the last of each, and up to 128 others.
 
 package api
@@ -232,7 +233,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -285,7 +286,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type Empty struct {
@@ -1687,7 +1688,9 @@ type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// For GetLog: as in Target.
-	Host          string `protobuf:"bytes,150,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,150,opt,name=host,proto3" json:"host,omitempty"`
+	// For the calls that delete or forget.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1732,6 +1735,13 @@ func (x *GetRequest) GetId() string {
 func (x *GetRequest) GetHost() string {
 	if x != nil {
 		return x.Host
+	}
+	return ""
+}
+
+func (x *GetRequest) GetKey() string {
+	if x != nil {
+		return x.Key
 	}
 	return ""
 }
@@ -2000,6 +2010,7 @@ func (*Graft_Image) isGraft_Source() {}
 type DeleteSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2039,6 +2050,13 @@ func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *DeleteSnapshotsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type DeleteSnapshotsResponse struct {
@@ -2091,7 +2109,10 @@ type RenewRunRequest struct {
 	// Unless it is renewed within this time, its sandboxes are paused. Zero is at once.
 	Lease *durationpb.Duration `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// That long afterwards they are destroyed, and its snapshots deleted. Unset is a week.
-	Keep          *durationpb.Duration `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	Keep *durationpb.Duration `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	Key  string               `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// The answer to this caller's last renewal.
+	Last          *Renewal `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2147,6 +2168,126 @@ func (x *RenewRunRequest) GetKeep() *durationpb.Duration {
 	return nil
 }
 
+func (x *RenewRunRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RenewRunRequest) GetLast() *Renewal {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+// A Renewal lets its caller's next one tell its own lease from those of the run's other trainers.
+type Renewal struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// When the others' leases lapse, and until when they have asked to keep the run.
+	OthersLapse   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=others_lapse,json=othersLapse,proto3" json:"others_lapse,omitempty"`
+	OthersEnd     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=others_end,json=othersEnd,proto3" json:"others_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_api_yard_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Renewal) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Renewal) GetOthersLapse() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OthersLapse
+	}
+	return nil
+}
+
+func (x *Renewal) GetOthersEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OthersEnd
+	}
+	return nil
+}
+
+type DeclareRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareRestoreRequest) Reset() {
+	*x = DeclareRestoreRequest{}
+	mi := &file_api_yard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareRestoreRequest) ProtoMessage() {}
+
+func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareRestoreRequest.ProtoReflect.Descriptor instead.
+func (*DeclareRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DeclareRestoreRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type AbandonForkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2156,7 +2297,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2309,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2322,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -2201,7 +2342,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2354,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2367,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -2256,7 +2397,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2409,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2422,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -2322,7 +2463,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2475,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2488,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -2374,7 +2515,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2527,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2540,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2431,7 +2572,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2584,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2597,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -2533,6 +2674,9 @@ type BatchRequest struct {
 	// For Resume: a lost sandbox starts with its salvaged files and no processes, or is Invalid if it has none.
 	// Off, as those are from the midst of its work. Turn it on where the files are all that matter. It gains no speed. See journal/salvage-after-a-crash.md.
 	Salvaged bool `protobuf:"varint,131,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// For Resume: by id, the generations that the caller last saw. One that another call has recovered since, with its
+	// processes where this one asks for salvaged files or the other way round, is SANDBOX_LOST.
+	Generations map[string]uint64 `protobuf:"bytes,132,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For Resume: where these services now are, for the sandboxes that have them, live ones too. Headers stay unless some are given.
 	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2541,7 +2685,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2697,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2710,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -2660,6 +2804,13 @@ func (x *BatchRequest) GetSalvaged() bool {
 	return false
 }
 
+func (x *BatchRequest) GetGenerations() map[string]uint64 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
 func (x *BatchRequest) GetServices() map[string]*Service {
 	if x != nil {
 		return x.Services
@@ -2684,7 +2835,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2847,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2860,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -2757,7 +2908,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2920,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2933,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Outcome) GetId() string {
@@ -2843,7 +2994,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3006,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3019,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -2913,7 +3064,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3076,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3089,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -2972,7 +3123,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3135,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3148,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -3023,7 +3174,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3186,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3199,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -3069,7 +3220,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3232,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3245,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -3135,13 +3286,14 @@ type ImportImageRequest struct {
 	IfAbsent bool `protobuf:"varint,120,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// As in Image.
 	Manifest      string `protobuf:"bytes,121,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3305,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3318,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -3211,6 +3363,13 @@ func (x *ImportImageRequest) GetManifest() string {
 	return ""
 }
 
+func (x *ImportImageRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type PullImageRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
@@ -3223,7 +3382,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3394,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3407,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -3290,13 +3449,14 @@ type BuildImageRequest struct {
 	Tar []byte `protobuf:"bytes,7,opt,name=tar,proto3" json:"tar,omitempty"`
 	// In place of a Dockerfile that is not UTF-8, as one with a comment in Latin-1.
 	RawDockerfile []byte `protobuf:"bytes,60,opt,name=raw_dockerfile,json=rawDockerfile,proto3" json:"raw_dockerfile,omitempty"`
+	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3468,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3481,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -3380,19 +3540,27 @@ func (x *BuildImageRequest) GetRawDockerfile() []byte {
 	return nil
 }
 
+func (x *BuildImageRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type NameImageRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// In place of a snapshot: an image, which gets a second name.
 	Image         string `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3572,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3585,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -3441,6 +3609,13 @@ func (x *NameImageRequest) GetImage() string {
 	return ""
 }
 
+func (x *NameImageRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type ListImagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the images whose names begin with this.
@@ -3451,7 +3626,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3638,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3651,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -3495,7 +3670,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3682,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3695,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -3550,7 +3725,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3737,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3750,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -3629,7 +3804,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3816,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3829,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -3773,7 +3948,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3960,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3973,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -3817,7 +3992,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +4004,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +4017,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -3871,7 +4046,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4058,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4071,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HostStatus) GetName() string {
@@ -3997,7 +4172,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4184,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4197,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -4183,7 +4358,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4370,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4383,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -4228,13 +4403,14 @@ func (x *EvictRequest) GetHost() string {
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4422,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,12 +4435,19 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainRequest) GetHost() string {
 	if x != nil {
 		return x.Host
+	}
+	return ""
+}
+
+func (x *DrainRequest) GetKey() string {
+	if x != nil {
+		return x.Key
 	}
 	return ""
 }
@@ -4277,7 +4460,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4472,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4302,7 +4485,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 type CollectResponse struct {
@@ -4319,7 +4502,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4514,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4527,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -4394,7 +4577,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4406,7 +4589,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4419,7 +4602,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -4446,7 +4629,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4458,7 +4641,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4471,7 +4654,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -4532,7 +4715,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4727,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4740,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -4627,7 +4810,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4822,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4835,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -4828,7 +5011,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +5023,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4853,7 +5036,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Keep) GetHead() uint64 {
@@ -4880,7 +5063,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5075,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5088,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -4942,7 +5125,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5137,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5150,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -5060,7 +5243,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5255,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5268,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Started) GetCommand() string {
@@ -5161,7 +5344,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5356,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5369,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -5275,7 +5458,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5470,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5483,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -5348,7 +5531,7 @@ type PastLog struct {
 
 func (x *PastLog) Reset() {
 	*x = PastLog{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5360,7 +5543,7 @@ func (x *PastLog) String() string {
 func (*PastLog) ProtoMessage() {}
 
 func (x *PastLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5373,7 +5556,7 @@ func (x *PastLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
 func (*PastLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PastLog) GetSandbox() string {
@@ -5434,7 +5617,7 @@ type PastLogs struct {
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5629,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5642,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -5491,7 +5674,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5503,7 +5686,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5516,7 +5699,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -5609,7 +5792,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5621,7 +5804,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5634,7 +5817,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -5720,7 +5903,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5732,7 +5915,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +5928,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -5809,7 +5992,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +6004,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +6017,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -5876,7 +6059,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5888,7 +6071,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5901,7 +6084,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -5936,7 +6119,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5948,7 +6131,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5961,7 +6144,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -6000,7 +6183,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6012,7 +6195,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6025,7 +6208,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -6090,7 +6273,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6102,7 +6285,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6115,7 +6298,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -6161,7 +6344,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6173,7 +6356,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6186,7 +6369,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -6258,7 +6441,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6270,7 +6453,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6283,7 +6466,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -6333,7 +6516,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6345,7 +6528,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6358,7 +6541,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -6454,7 +6637,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6466,7 +6649,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6479,7 +6662,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -6539,7 +6722,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6551,7 +6734,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6564,7 +6747,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -6616,7 +6799,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6628,7 +6811,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6641,7 +6824,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -6700,7 +6883,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6712,7 +6895,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6725,7 +6908,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *FileInfo) GetName() string {
@@ -6808,7 +6991,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6820,7 +7003,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6833,7 +7016,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -6860,7 +7043,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6872,7 +7055,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6885,7 +7068,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -6916,7 +7099,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6928,7 +7111,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6941,7 +7124,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -6984,7 +7167,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6996,7 +7179,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7009,7 +7192,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -7202,11 +7385,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"generation\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
-	"\timpatient\x18F \x01(\bR\timpatient\"1\n" +
+	"\timpatient\x18F \x01(\bR\timpatient\"C\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
-	"\x04host\x18\x96\x01 \x01(\tR\x04host\"\xd8\x03\n" +
+	"\x04host\x18\x96\x01 \x01(\tR\x04host\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xd8\x03\n" +
 	"\vForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
@@ -7229,18 +7413,28 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05image\x18\x03 \x01(\tH\x00R\x05image\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\tR\n" +
 	"sourcePathB\b\n" +
-	"\x06source\"\x9c\x01\n" +
+	"\x06source\"\xae\x01\n" +
 	"\x16DeleteSnapshotsRequest\x12G\n" +
-	"\x06labels\x18\x01 \x03(\v2/.forkyard.v1.DeleteSnapshotsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x01 \x03(\v2/.forkyard.v1.DeleteSnapshotsRequest.LabelsEntryR\x06labels\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"-\n" +
 	"\x17DeleteSnapshotsResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\bR\x04more\"\x85\x01\n" +
+	"\x04more\x18\x01 \x01(\bR\x04more\"\xc1\x01\n" +
 	"\x0fRenewRunRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x05lease\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12-\n" +
-	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\"&\n" +
+	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12(\n" +
+	"\x04last\x18\x05 \x01(\v2\x14.forkyard.v1.RenewalR\x04last\"\x9f\x01\n" +
+	"\aRenewal\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12=\n" +
+	"\fothers_lapse\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vothersLapse\x129\n" +
+	"\n" +
+	"others_end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tothersEnd\")\n" +
+	"\x15DeclareRestoreRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"&\n" +
 	"\x12AbandonForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"o\n" +
 	"\fForkResponse\x122\n" +
@@ -7268,7 +7462,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rremove_labels\x18\x97\x01 \x03(\tR\fremoveLabels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\x86\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\x95\x06\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -7282,11 +7476,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12\x1a\n" +
 	"\tas_a_call\x18F \x01(\bR\aasACall\x126\n" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
-	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x12D\n" +
+	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x12M\n" +
+	"\vgenerations\x18\x84\x01 \x03(\v2*.forkyard.v1.BatchRequest.GenerationsEntryR\vgenerations\x12D\n" +
 	"\bservices\x18\x8c\x01 \x03(\v2'.forkyard.v1.BatchRequest.ServicesEntryR\bservices\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10GenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aQ\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"\x89\x01\n" +
@@ -7330,18 +7528,19 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\"\xb4\x01\n" +
+	"\bMODIFIED\x10\x03\"\xc6\x01\n" +
 	"\x12ImportImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
 	"\x03tar\x18\x03 \x01(\fR\x03tar\x12\x18\n" +
 	"\astacked\x18< \x01(\bR\astacked\x12\x1b\n" +
 	"\tif_absent\x18x \x01(\bR\bifAbsent\x12\x1a\n" +
-	"\bmanifest\x18y \x01(\tR\bmanifest\"h\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"h\n" +
 	"\x10PullImageRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +
-	"\bpassword\x18\x03 \x01(\tR\bpassword\"\xda\x02\n" +
+	"\bpassword\x18\x03 \x01(\tR\bpassword\"\xec\x02\n" +
 	"\x11BuildImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -7352,14 +7551,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bno_cache\x18\x05 \x01(\bR\anoCache\x12.\n" +
 	"\anetwork\x18\x06 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12\x10\n" +
 	"\x03tar\x18\a \x01(\fR\x03tar\x12%\n" +
-	"\x0eraw_dockerfile\x18< \x01(\fR\rrawDockerfile\x1a7\n" +
+	"\x0eraw_dockerfile\x18< \x01(\fR\rrawDockerfile\x12\x10\n" +
+	"\x03key\x18\b \x01(\tR\x03key\x1a7\n" +
 	"\tArgsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"X\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"j\n" +
 	"\x10NameImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x14\n" +
-	"\x05image\x18\x03 \x01(\tR\x05image\"+\n" +
+	"\x05image\x18\x03 \x01(\tR\x05image\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"+\n" +
 	"\x11ListImagesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"@\n" +
 	"\x12ListImagesResponse\x12*\n" +
@@ -7434,9 +7635,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"disk_fails\x18Q \x01(\bR\tdiskFailsJ\x04\b\r\x10\x0e\"<\n" +
 	"\fEvictRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\tR\x04host\"\"\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"4\n" +
 	"\fDrainRequest\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\"\x10\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x10\n" +
 	"\x0eCollectRequest\"\xc7\x01\n" +
 	"\x0fCollectResponse\x12#\n" +
 	"\rdeleted_packs\x18\x01 \x01(\x04R\fdeletedPacks\x12#\n" +
@@ -7697,7 +7899,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"half_close\x18F \x01(\bR\thalfClose\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
-	"\x03end\x18F \x01(\bR\x03end2\xf6\x11\n" +
+	"\x03end\x18F \x01(\bR\x03end2\x88\x12\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
@@ -7717,8 +7919,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x0fDeleteSnapshots\x12#.forkyard.v1.DeleteSnapshotsRequest\x1a$.forkyard.v1.DeleteSnapshotsResponse\x12=\n" +
 	"\x04Diff\x12\x18.forkyard.v1.DiffRequest\x1a\x19.forkyard.v1.DiffResponse0\x01\x12:\n" +
 	"\x06GetLog\x12\x17.forkyard.v1.GetRequest\x1a\x17.forkyard.v1.CommandLog\x12;\n" +
-	"\bListLogs\x12\x18.forkyard.v1.ListRequest\x1a\x15.forkyard.v1.PastLogs\x12<\n" +
-	"\bRenewRun\x12\x1c.forkyard.v1.RenewRunRequest\x1a\x12.forkyard.v1.Empty\x128\n" +
+	"\bListLogs\x12\x18.forkyard.v1.ListRequest\x1a\x15.forkyard.v1.PastLogs\x12>\n" +
+	"\bRenewRun\x12\x1c.forkyard.v1.RenewRunRequest\x1a\x14.forkyard.v1.Renewal\x128\n" +
 	"\tForgetRun\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12D\n" +
 	"\vImportImage\x12\x1f.forkyard.v1.ImportImageRequest\x1a\x12.forkyard.v1.Image(\x01\x12>\n" +
 	"\tPullImage\x12\x1d.forkyard.v1.PullImageRequest\x1a\x12.forkyard.v1.Image\x12B\n" +
@@ -7735,8 +7937,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"ForgetHost\x12\x17.forkyard.v1.GetRequest\x1a\x12.forkyard.v1.Empty\x12D\n" +
 	"\aCollect\x12\x1b.forkyard.v1.CollectRequest\x1a\x1c.forkyard.v1.CollectResponse\x12;\n" +
-	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse\x128\n" +
-	"\x0eDeclareRestore\x12\x12.forkyard.v1.Empty\x1a\x12.forkyard.v1.Empty\x12M\n" +
+	"\x04Fsck\x12\x18.forkyard.v1.FsckRequest\x1a\x19.forkyard.v1.FsckResponse\x12H\n" +
+	"\x0eDeclareRestore\x12\".forkyard.v1.DeclareRestoreRequest\x1a\x12.forkyard.v1.Empty\x12M\n" +
 	"\n" +
 	"RaiseLevel\x12\x1e.forkyard.v1.RaiseLevelRequest\x1a\x1f.forkyard.v1.RaiseLevelResponse2\xba\b\n" +
 	"\x05Guest\x12:\n" +
@@ -7770,7 +7972,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),              // 1: forkyard.v1.Sandbox.State
@@ -7797,305 +7999,312 @@ var file_api_yard_proto_goTypes = []any{
 	(*DeleteSnapshotsRequest)(nil),  // 22: forkyard.v1.DeleteSnapshotsRequest
 	(*DeleteSnapshotsResponse)(nil), // 23: forkyard.v1.DeleteSnapshotsResponse
 	(*RenewRunRequest)(nil),         // 24: forkyard.v1.RenewRunRequest
-	(*AbandonForkRequest)(nil),      // 25: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),            // 26: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),             // 27: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),   // 28: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),   // 29: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),           // 30: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),            // 31: forkyard.v1.BatchRequest
-	(*Progress)(nil),                // 32: forkyard.v1.Progress
-	(*Outcome)(nil),                 // 33: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),     // 34: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),         // 35: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),             // 36: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),            // 37: forkyard.v1.DiffResponse
-	(*Change)(nil),                  // 38: forkyard.v1.Change
-	(*ImportImageRequest)(nil),      // 39: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),        // 40: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),       // 41: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),        // 42: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),       // 43: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 44: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),           // 45: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),          // 46: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),       // 47: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),      // 48: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),              // 49: forkyard.v1.HostStatus
-	(*Load)(nil),                    // 50: forkyard.v1.Load
-	(*EvictRequest)(nil),            // 51: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),            // 52: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),          // 53: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),         // 54: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),             // 55: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),            // 56: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),           // 57: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),             // 58: forkyard.v1.ExecRequest
-	(*Keep)(nil),                    // 59: forkyard.v1.Keep
-	(*Window)(nil),                  // 60: forkyard.v1.Window
-	(*ExecEvent)(nil),               // 61: forkyard.v1.ExecEvent
-	(*Started)(nil),                 // 62: forkyard.v1.Started
-	(*Exit)(nil),                    // 63: forkyard.v1.Exit
-	(*CommandLog)(nil),              // 64: forkyard.v1.CommandLog
-	(*PastLog)(nil),                 // 65: forkyard.v1.PastLog
-	(*PastLogs)(nil),                // 66: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 67: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 68: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 69: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 70: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 71: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 72: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 73: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 74: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),         // 75: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 76: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 77: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 78: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 79: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 80: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 81: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 82: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 83: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 84: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 85: forkyard.v1.DialResponse
-	nil,                             // 86: forkyard.v1.Spec.EnvEntry
-	nil,                             // 87: forkyard.v1.Spec.ServicesEntry
-	nil,                             // 88: forkyard.v1.Service.HeadersEntry
-	nil,                             // 89: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 90: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 91: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 92: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 93: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 94: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 95: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 96: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 97: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 98: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 99: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 100: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 101: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 102: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 103: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 104: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 105: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 106: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 107: google.protobuf.Timestamp
+	(*Renewal)(nil),                 // 25: forkyard.v1.Renewal
+	(*DeclareRestoreRequest)(nil),   // 26: forkyard.v1.DeclareRestoreRequest
+	(*AbandonForkRequest)(nil),      // 27: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 28: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 29: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 30: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 31: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 32: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 33: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 34: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 35: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 36: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 37: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 38: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 39: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 40: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 41: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 42: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 43: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 44: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 45: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 46: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 47: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 48: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 49: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 50: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 51: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 52: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 53: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 54: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 55: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 56: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 57: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 58: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 59: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 60: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 61: forkyard.v1.Keep
+	(*Window)(nil),                  // 62: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 63: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 64: forkyard.v1.Started
+	(*Exit)(nil),                    // 65: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 66: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 67: forkyard.v1.PastLog
+	(*PastLogs)(nil),                // 68: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 69: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 70: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 71: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 72: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 73: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 74: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 75: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 76: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),         // 77: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 78: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 79: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 80: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 81: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 82: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 83: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 84: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 85: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 86: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 87: forkyard.v1.DialResponse
+	nil,                             // 88: forkyard.v1.Spec.EnvEntry
+	nil,                             // 89: forkyard.v1.Spec.ServicesEntry
+	nil,                             // 90: forkyard.v1.Service.HeadersEntry
+	nil,                             // 91: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 92: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 93: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 94: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 95: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 96: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 97: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 98: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 99: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 100: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 101: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 102: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 103: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 104: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 105: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 106: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 107: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 108: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 109: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 110: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	106, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	109, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	63,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	65,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	107, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	110, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	86,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	88,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	13,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	87,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	106, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
-	88,  // 13: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	89,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	109, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	90,  // 13: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
 	1,   // 14: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	11,  // 15: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	89,  // 16: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	91,  // 16: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	6,   // 17: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	107, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	107, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	110, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	110, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	15,  // 20: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	106, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	109, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	11,  // 22: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	90,  // 23: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	107, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	107, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	92,  // 23: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	110, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	110, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	8,   // 26: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	11,  // 27: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	107, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	110, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	11,  // 29: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	91,  // 30: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	106, // 31: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	106, // 32: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	93,  // 30: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	109, // 31: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	109, // 32: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	21,  // 33: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	92,  // 34: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	106, // 35: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	106, // 36: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	14,  // 37: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 38: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	93,  // 39: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	14,  // 40: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	16,  // 41: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	18,  // 42: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	106, // 43: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 44: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	94,  // 45: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	95,  // 46: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	106, // 47: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	106, // 48: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	96,  // 49: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	33,  // 50: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 51: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 52: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	18,  // 53: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	97,  // 54: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	106, // 55: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	18,  // 56: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	38,  // 57: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 58: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 59: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	98,  // 60: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 61: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	17,  // 62: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	49,  // 63: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	99,  // 64: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	100, // 65: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	50,  // 66: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	18,  // 67: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	101, // 68: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	106, // 69: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	60,  // 70: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	59,  // 71: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	62,  // 72: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	63,  // 73: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	68,  // 74: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	16,  // 75: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 76: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	68,  // 77: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	67,  // 78: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	102, // 79: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	107, // 80: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	64,  // 81: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	65,  // 82: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	107, // 83: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	63,  // 84: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	18,  // 85: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	18,  // 86: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	18,  // 87: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	18,  // 88: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	60,  // 89: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	103, // 90: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	73,  // 91: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	73,  // 92: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	18,  // 93: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	18,  // 94: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	104, // 95: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	18,  // 96: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 97: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	18,  // 98: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	18,  // 99: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	107, // 100: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	105, // 101: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	81,  // 102: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	81,  // 103: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	18,  // 104: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	12,  // 105: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	12,  // 106: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 107: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	25,  // 108: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	19,  // 109: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	27,  // 110: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	30,  // 111: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	31,  // 112: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	31,  // 113: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	31,  // 114: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	31,  // 115: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	34,  // 116: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	35,  // 117: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	19,  // 118: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	27,  // 119: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	19,  // 120: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 121: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	36,  // 122: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	19,  // 123: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	27,  // 124: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	24,  // 125: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	19,  // 126: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	39,  // 127: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	40,  // 128: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	41,  // 129: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	42,  // 130: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	19,  // 131: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	43,  // 132: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	19,  // 133: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	45,  // 134: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	51,  // 135: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	52,  // 136: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	19,  // 137: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	53,  // 138: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	55,  // 139: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	4,   // 140: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.Empty
-	47,  // 141: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	58,  // 142: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	69,  // 143: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	70,  // 144: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	71,  // 145: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	72,  // 146: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	18,  // 147: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	75,  // 148: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	77,  // 149: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	78,  // 150: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	79,  // 151: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	79,  // 152: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	79,  // 153: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	79,  // 154: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	79,  // 155: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	80,  // 156: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	84,  // 157: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	26,  // 158: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 159: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	14,  // 160: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	28,  // 161: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	14,  // 162: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	32,  // 163: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	32,  // 164: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	32,  // 165: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	32,  // 166: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	16,  // 167: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	14,  // 168: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	16,  // 169: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	29,  // 170: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 171: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	23,  // 172: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	37,  // 173: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	64,  // 174: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	66,  // 175: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	4,   // 176: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Empty
-	4,   // 177: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	17,  // 178: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	17,  // 179: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	17,  // 180: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	17,  // 181: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	17,  // 182: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	44,  // 183: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 184: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	46,  // 185: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 186: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	32,  // 187: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 188: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	54,  // 189: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	56,  // 190: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 191: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	48,  // 192: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	61,  // 193: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	61,  // 194: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	57,  // 195: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	57,  // 196: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	57,  // 197: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	74,  // 198: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	76,  // 199: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	57,  // 200: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	57,  // 201: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	76,  // 202: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	82,  // 203: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	83,  // 204: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	57,  // 205: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	57,  // 206: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	57,  // 207: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	85,  // 208: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	158, // [158:209] is the sub-list for method output_type
-	107, // [107:158] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	94,  // 34: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	109, // 35: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	109, // 36: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	25,  // 37: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	110, // 38: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	110, // 39: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	14,  // 40: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 41: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	95,  // 42: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	14,  // 43: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	16,  // 44: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	18,  // 45: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	109, // 46: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 47: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	96,  // 48: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	97,  // 49: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	109, // 50: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	109, // 51: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	98,  // 52: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	99,  // 53: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	35,  // 54: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 55: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 56: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	18,  // 57: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	100, // 58: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	109, // 59: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	18,  // 60: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	40,  // 61: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 62: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 63: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	101, // 64: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 65: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	17,  // 66: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	51,  // 67: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	102, // 68: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	103, // 69: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	52,  // 70: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	18,  // 71: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	104, // 72: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	109, // 73: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	62,  // 74: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	61,  // 75: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	64,  // 76: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	65,  // 77: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	70,  // 78: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 79: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 80: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	70,  // 81: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	69,  // 82: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	105, // 83: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	110, // 84: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	66,  // 85: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	67,  // 86: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	110, // 87: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	65,  // 88: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 89: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 90: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 91: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 92: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	62,  // 93: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	106, // 94: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	75,  // 95: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	75,  // 96: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	18,  // 97: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 98: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	107, // 99: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 100: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 101: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 102: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 103: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	110, // 104: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	108, // 105: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	83,  // 106: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	83,  // 107: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 108: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 109: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 110: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 111: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	27,  // 112: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 113: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	29,  // 114: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	32,  // 115: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	33,  // 116: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	33,  // 117: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	33,  // 118: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	33,  // 119: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	36,  // 120: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	37,  // 121: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 122: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 123: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 124: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 125: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	38,  // 126: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 127: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	29,  // 128: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	24,  // 129: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	19,  // 130: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	41,  // 131: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	42,  // 132: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	43,  // 133: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	44,  // 134: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 135: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	45,  // 136: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 137: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	47,  // 138: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	53,  // 139: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	54,  // 140: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 141: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	55,  // 142: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	57,  // 143: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	26,  // 144: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	49,  // 145: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	60,  // 146: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	71,  // 147: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	72,  // 148: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	73,  // 149: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	74,  // 150: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 151: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	77,  // 152: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	79,  // 153: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	80,  // 154: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	81,  // 155: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	81,  // 156: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	81,  // 157: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	81,  // 158: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	81,  // 159: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	82,  // 160: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	86,  // 161: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	28,  // 162: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 163: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 164: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	30,  // 165: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 166: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	34,  // 167: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	34,  // 168: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	34,  // 169: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	34,  // 170: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 171: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 172: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 173: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	31,  // 174: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 175: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	23,  // 176: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	39,  // 177: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	66,  // 178: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	68,  // 179: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	25,  // 180: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 181: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	17,  // 182: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 183: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 184: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 185: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 186: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	46,  // 187: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 188: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	48,  // 189: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 190: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	34,  // 191: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 192: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	56,  // 193: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	58,  // 194: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 195: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	50,  // 196: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	63,  // 197: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	63,  // 198: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	59,  // 199: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	59,  // 200: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	59,  // 201: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	76,  // 202: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	78,  // 203: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	59,  // 204: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	59,  // 205: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	78,  // 206: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	84,  // 207: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	85,  // 208: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	59,  // 209: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	59,  // 210: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	59,  // 211: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	87,  // 212: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	162, // [162:213] is the sub-list for method output_type
+	111, // [111:162] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -8112,7 +8321,7 @@ func file_api_yard_proto_init() {
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[57].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[59].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
@@ -8124,7 +8333,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   102,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -110,8 +110,8 @@ type HostClient interface {
 	Graft(context.Context, *api.GraftRequest) (*api.Empty, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
 	Evict(context.Context, *api.Eviction) (*api.Empty, error)
-	// Drain refuses new sandboxes from now on, and lists the present ones.
-	Drain(context.Context, *api.Empty) (*api.HostBatch, error)
+	// Drain refuses new sandboxes from now on, and lists the present ones. Given another's incarnation, it answers UNAVAILABLE.
+	Drain(context.Context, *api.HostBatch) (*api.HostBatch, error)
 	ImportImage(context.Context) (*connect.ClientStreamForClientSimple[api.ImportImageRequest, api.Image], error)
 }
 
@@ -240,7 +240,7 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(hostMethods.ByName("Evict")),
 			connect.WithClientOptions(opts...),
 		),
-		drain: connect.NewClient[api.Empty, api.HostBatch](
+		drain: connect.NewClient[api.HostBatch, api.HostBatch](
 			httpClient,
 			baseURL+HostDrainProcedure,
 			connect.WithSchema(hostMethods.ByName("Drain")),
@@ -276,7 +276,7 @@ type hostClient struct {
 	graft        *connect.Client[api.GraftRequest, api.Empty]
 	getLoad      *connect.Client[api.Empty, api.Load]
 	evict        *connect.Client[api.Eviction, api.Empty]
-	drain        *connect.Client[api.Empty, api.HostBatch]
+	drain        *connect.Client[api.HostBatch, api.HostBatch]
 	importImage  *connect.Client[api.ImportImageRequest, api.Image]
 }
 
@@ -452,7 +452,7 @@ func (c *hostClient) Evict(ctx context.Context, req *api.Eviction) (*api.Empty, 
 }
 
 // Drain calls forkyard.v1.Host.Drain.
-func (c *hostClient) Drain(ctx context.Context, req *api.Empty) (*api.HostBatch, error) {
+func (c *hostClient) Drain(ctx context.Context, req *api.HostBatch) (*api.HostBatch, error) {
 	response, err := c.drain.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -498,8 +498,8 @@ type HostHandler interface {
 	Graft(context.Context, *api.GraftRequest) (*api.Empty, error)
 	GetLoad(context.Context, *api.Empty) (*api.Load, error)
 	Evict(context.Context, *api.Eviction) (*api.Empty, error)
-	// Drain refuses new sandboxes from now on, and lists the present ones.
-	Drain(context.Context, *api.Empty) (*api.HostBatch, error)
+	// Drain refuses new sandboxes from now on, and lists the present ones. Given another's incarnation, it answers UNAVAILABLE.
+	Drain(context.Context, *api.HostBatch) (*api.HostBatch, error)
 	ImportImage(context.Context, *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error)
 }
 
@@ -765,7 +765,7 @@ func (UnimplementedHostHandler) Evict(context.Context, *api.Eviction) (*api.Empt
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Evict is not implemented"))
 }
 
-func (UnimplementedHostHandler) Drain(context.Context, *api.Empty) (*api.HostBatch, error) {
+func (UnimplementedHostHandler) Drain(context.Context, *api.HostBatch) (*api.HostBatch, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Drain is not implemented"))
 }
 

@@ -6,8 +6,9 @@
 // JSON, behind the header "X-API-Key".
 //
 // Every call that changes something takes a key chosen by the client. Repeating
-// a call with its key never does the work twice. A key is remembered for at least
-// ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
+// a call with its key never does the work twice, and once a call has been answered,
+// no try of it touches anything newer. So each call needs a key of its own. A key is
+// remembered for at least ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
 // sandbox remembers only the last of each, and up to 128 others.
 package apiconnect
 
@@ -174,7 +175,7 @@ type YardClient interface {
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
-	// DeleteSnapshots deletes some thousands of those that have all the labels. Repeat it while it says that there are more.
+	// DeleteSnapshots deletes some thousands of those that have all the labels. Call it again, with a new key, while it says that there are more.
 	DeleteSnapshots(context.Context, *api.DeleteSnapshotsRequest) (*api.DeleteSnapshotsResponse, error)
 	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.DiffResponse], error)
 	// GetLog returns the latest commands of a sandbox or a snapshot, its ancestors' included. It resumes and wakes nothing.
@@ -183,7 +184,8 @@ type YardClient interface {
 	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
 	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
 	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
-	RenewRun(context.Context, *api.RenewRunRequest) (*api.Empty, error)
+	// It shortens only what its own caller has asked for, and nothing unless it is given `last`.
+	RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error)
 	// ForgetRun ends a lease, and leaves the run's sandboxes and snapshots as they are.
 	ForgetRun(context.Context, *api.GetRequest) (*api.Empty, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
@@ -193,7 +195,8 @@ type YardClient interface {
 	PullImage(context.Context, *api.PullImageRequest) (*api.Image, error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context) (*connect.ClientStreamForClientSimple[api.BuildImageRequest, api.Image], error)
-	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
+	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log,
+	// a closed network and no services.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
 	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
@@ -210,7 +213,7 @@ type YardClient interface {
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
 	// DeclareRestore says that etcd and the store have both been taken back to a backup. Every sandbox is then lost until it is resumed.
-	DeclareRestore(context.Context, *api.Empty) (*api.Empty, error)
+	DeclareRestore(context.Context, *api.DeclareRestoreRequest) (*api.Empty, error)
 	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
 	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
 	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
@@ -335,7 +338,7 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("ListLogs")),
 			connect.WithClientOptions(opts...),
 		),
-		renewRun: connect.NewClient[api.RenewRunRequest, api.Empty](
+		renewRun: connect.NewClient[api.RenewRunRequest, api.Renewal](
 			httpClient,
 			baseURL+YardRenewRunProcedure,
 			connect.WithSchema(yardMethods.ByName("RenewRun")),
@@ -425,7 +428,7 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("Fsck")),
 			connect.WithClientOptions(opts...),
 		),
-		declareRestore: connect.NewClient[api.Empty, api.Empty](
+		declareRestore: connect.NewClient[api.DeclareRestoreRequest, api.Empty](
 			httpClient,
 			baseURL+YardDeclareRestoreProcedure,
 			connect.WithSchema(yardMethods.ByName("DeclareRestore")),
@@ -460,7 +463,7 @@ type yardClient struct {
 	diff            *connect.Client[api.DiffRequest, api.DiffResponse]
 	getLog          *connect.Client[api.GetRequest, api.CommandLog]
 	listLogs        *connect.Client[api.ListRequest, api.PastLogs]
-	renewRun        *connect.Client[api.RenewRunRequest, api.Empty]
+	renewRun        *connect.Client[api.RenewRunRequest, api.Renewal]
 	forgetRun       *connect.Client[api.GetRequest, api.Empty]
 	importImage     *connect.Client[api.ImportImageRequest, api.Image]
 	pullImage       *connect.Client[api.PullImageRequest, api.Image]
@@ -475,7 +478,7 @@ type yardClient struct {
 	forgetHost      *connect.Client[api.GetRequest, api.Empty]
 	collect         *connect.Client[api.CollectRequest, api.CollectResponse]
 	fsck            *connect.Client[api.FsckRequest, api.FsckResponse]
-	declareRestore  *connect.Client[api.Empty, api.Empty]
+	declareRestore  *connect.Client[api.DeclareRestoreRequest, api.Empty]
 	raiseLevel      *connect.Client[api.RaiseLevelRequest, api.RaiseLevelResponse]
 }
 
@@ -622,7 +625,7 @@ func (c *yardClient) ListLogs(ctx context.Context, req *api.ListRequest) (*api.P
 }
 
 // RenewRun calls forkyard.v1.Yard.RenewRun.
-func (c *yardClient) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.Empty, error) {
+func (c *yardClient) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.Renewal, error) {
 	response, err := c.renewRun.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -745,7 +748,7 @@ func (c *yardClient) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckR
 }
 
 // DeclareRestore calls forkyard.v1.Yard.DeclareRestore.
-func (c *yardClient) DeclareRestore(ctx context.Context, req *api.Empty) (*api.Empty, error) {
+func (c *yardClient) DeclareRestore(ctx context.Context, req *api.DeclareRestoreRequest) (*api.Empty, error) {
 	response, err := c.declareRestore.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -790,7 +793,7 @@ type YardHandler interface {
 	ListSnapshots(context.Context, *api.ListRequest) (*api.ListSnapshotsResponse, error)
 	// DeleteSnapshot succeeds for a snapshot that is already gone.
 	DeleteSnapshot(context.Context, *api.GetRequest) (*api.Empty, error)
-	// DeleteSnapshots deletes some thousands of those that have all the labels. Repeat it while it says that there are more.
+	// DeleteSnapshots deletes some thousands of those that have all the labels. Call it again, with a new key, while it says that there are more.
 	DeleteSnapshots(context.Context, *api.DeleteSnapshotsRequest) (*api.DeleteSnapshotsResponse, error)
 	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.DiffResponse]) error
 	// GetLog returns the latest commands of a sandbox or a snapshot, its ancestors' included. It resumes and wakes nothing.
@@ -799,7 +802,8 @@ type YardHandler interface {
 	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
 	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
 	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
-	RenewRun(context.Context, *api.RenewRunRequest) (*api.Empty, error)
+	// It shortens only what its own caller has asked for, and nothing unless it is given `last`.
+	RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error)
 	// ForgetRun ends a lease, and leaves the run's sandboxes and snapshots as they are.
 	ForgetRun(context.Context, *api.GetRequest) (*api.Empty, error)
 	// ImportImage reads a tar of a root file system, or of its layers as image.Open stacks them.
@@ -809,7 +813,8 @@ type YardHandler interface {
 	PullImage(context.Context, *api.PullImageRequest) (*api.Image, error)
 	// BuildImage builds a Dockerfile. Each step is cached, so a call that is repeated carries on where the last one stopped.
 	BuildImage(context.Context, *connect.ClientStream[api.BuildImageRequest]) (*api.Image, error)
-	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log.
+	// NameImage publishes a snapshot, processes and all, under an image name. Its sandboxes begin with an empty log,
+	// a closed network and no services.
 	NameImage(context.Context, *api.NameImageRequest) (*api.Image, error)
 	GetImage(context.Context, *api.GetRequest) (*api.Image, error)
 	ListImages(context.Context, *api.ListImagesRequest) (*api.ListImagesResponse, error)
@@ -826,7 +831,7 @@ type YardHandler interface {
 	Collect(context.Context, *api.CollectRequest) (*api.CollectResponse, error)
 	Fsck(context.Context, *api.FsckRequest) (*api.FsckResponse, error)
 	// DeclareRestore says that etcd and the store have both been taken back to a backup. Every sandbox is then lost until it is resumed.
-	DeclareRestore(context.Context, *api.Empty) (*api.Empty, error)
+	DeclareRestore(context.Context, *api.DeclareRestoreRequest) (*api.Empty, error)
 	// RaiseLevel turns on the formats of this gateway's build, and shuts older builds out of the cluster for good.
 	// It fails with INCOMPATIBLE while a role runs one. It does nothing if the level is at the top already.
 	RaiseLevel(context.Context, *api.RaiseLevelRequest) (*api.RaiseLevelResponse, error)
@@ -1202,7 +1207,7 @@ func (UnimplementedYardHandler) ListLogs(context.Context, *api.ListRequest) (*ap
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.ListLogs is not implemented"))
 }
 
-func (UnimplementedYardHandler) RenewRun(context.Context, *api.RenewRunRequest) (*api.Empty, error) {
+func (UnimplementedYardHandler) RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.RenewRun is not implemented"))
 }
 
@@ -1262,7 +1267,7 @@ func (UnimplementedYardHandler) Fsck(context.Context, *api.FsckRequest) (*api.Fs
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Fsck is not implemented"))
 }
 
-func (UnimplementedYardHandler) DeclareRestore(context.Context, *api.Empty) (*api.Empty, error) {
+func (UnimplementedYardHandler) DeclareRestore(context.Context, *api.DeclareRestoreRequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.DeclareRestore is not implemented"))
 }
 

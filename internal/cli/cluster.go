@@ -106,7 +106,7 @@ func fsckCommand() *cobra.Command {
 	restored := cmd.Flags().Bool("restored", false, "first declare that etcd and the store were both restored from a backup; every sandbox is then lost until it is resumed")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
 		if *restored {
-			if _, err := client.Call(ctx, s.Client, s.Yard.DeclareRestore, &api.Empty{}); err != nil {
+			if _, err := client.Call(ctx, s.Client, s.Yard.DeclareRestore, &api.DeclareRestoreRequest{}); err != nil {
 				return err
 			}
 		}

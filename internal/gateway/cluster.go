@@ -212,7 +212,7 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 	newest := g.peer(hosts[len(hosts)-1])
 	var present *api.HostBatch
 	err = newest.do(ctx, func(ctx context.Context, p *peer) (err error) {
-		present, err = p.host.Drain(ctx, &api.Empty{})
+		present, err = p.host.Drain(ctx, &api.HostBatch{Incarnation: string(p.id)})
 		return err
 	})
 	switch {
@@ -281,7 +281,7 @@ func (g *Gateway) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 }
 
 // DeclareRestore implements Yard.
-func (g *Gateway) DeclareRestore(ctx context.Context, _ *api.Empty) (*api.Empty, error) {
+func (g *Gateway) DeclareRestore(ctx context.Context, _ *api.DeclareRestoreRequest) (*api.Empty, error) {
 	return &api.Empty{}, g.ledger.DeclareRestore(ctx)
 }
 

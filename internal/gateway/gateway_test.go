@@ -168,7 +168,7 @@ func (c *clerk) Start(ctx context.Context, req *api.StartRequest) (*api.HostOutc
 	return res, nil
 }
 
-func (c *clerk) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) {
+func (c *clerk) Drain(ctx context.Context, _ *api.HostBatch) (*api.HostBatch, error) {
 	defer c.listed()
 	return &api.HostBatch{Ids: must(c.OwnedBy(ctx, c.self.ID)), Incarnation: string(c.self.ID)}, nil
 }

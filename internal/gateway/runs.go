@@ -12,7 +12,7 @@ import (
 const defaultKeep = 7 * 24 * time.Hour
 
 // RenewRun implements Yard.
-func (g *Gateway) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.Empty, error) {
+func (g *Gateway) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.Renewal, error) {
 	if req.Name == "" {
 		return nil, invalid("a run needs a name")
 	}
@@ -24,7 +24,7 @@ func (g *Gateway) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.
 	if req.Keep != nil {
 		keep = req.Keep.AsDuration()
 	}
-	return &api.Empty{}, g.ledger.RenewRun(ctx, req.Name, req.Lease.AsDuration(), keep)
+	return &api.Renewal{}, g.ledger.RenewRun(ctx, req.Name, req.Lease.AsDuration(), keep)
 }
 
 // ForgetRun implements Yard.

@@ -64,7 +64,7 @@ func (h *Host) saveAll() error {
 	// Forks that had reserved room may still be recorded, so look until none is left.
 	for delay := time.Duration(0); sleep(h.life, delay); {
 		delay = 0
-		present, err := h.Drain(h.life, &api.Empty{})
+		present, err := h.Drain(h.life, &api.HostBatch{})
 		if err != nil {
 			slog.Warn("cannot list the sandboxes to save; trying again", "error", err)
 			delay = leaveRetry

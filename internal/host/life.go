@@ -30,10 +30,18 @@ func (h *Host) batch(ctx context.Context, ids []string, act func([]*box) ([]*api
 	return res, h.mayAnswer(ctx)
 }
 
+// checkIncarnation fails if a call is meant for another, as the port outlives a daemon.
+func (h *Host) checkIncarnation(id string) error {
+	if id != "" && id != string(h.self.ID) {
+		return api.Errorf(api.Unavailable, "host %s has started afresh", h.config.Name)
+	}
+	return nil
+}
+
 // Reserve implements Host.
 func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.ReserveResponse, error) {
-	if req.Incarnation != "" && req.Incarnation != string(h.self.ID) { // the port outlives a daemon
-		return nil, api.Errorf(api.Unavailable, "host %s has started afresh", h.config.Name)
+	if err := h.checkIncarnation(req.Incarnation); err != nil {
+		return nil, err
 	}
 	if err := cmp.Or(h.unfit(req.Elsewhere), h.mayAnswer(ctx)); err != nil {
 		return nil, err
@@ -420,7 +428,10 @@ func (h *Host) GetUsage(_ context.Context, target *api.Target) (*api.Usage, erro
 }
 
 // Drain implements Host.
-func (h *Host) Drain(ctx context.Context, _ *api.Empty) (*api.HostBatch, error) {
+func (h *Host) Drain(ctx context.Context, req *api.HostBatch) (*api.HostBatch, error) {
+	if err := h.checkIncarnation(req.Incarnation); err != nil {
+		return nil, err
+	}
 	if err := h.governor.Drain(ctx); err != nil {
 		return nil, err
 	}

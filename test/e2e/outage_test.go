@@ -86,7 +86,7 @@ func TestNothingResumesAfterARestoreUntilEarlierHostsAreWaitedOut(t *testing.T) 
 	eventually(t, "the host has enrolled", func() bool { return len(earlier()) > 0 })
 	old := must(c.Status(ctx, true))(t).Hosts[0].Incarnation
 
-	must(client.Call(ctx, c.Client, c.Yard.DeclareRestore, &api.Empty{}))(t)
+	must(client.Call(ctx, c.Client, c.Yard.DeclareRestore, &api.DeclareRestoreRequest{}))(t)
 	eventually(t, "the host has started afresh", func() bool {
 		return slices.ContainsFunc(must(c.Status(ctx, true))(t).Hosts, func(h *api.HostStatus) bool { return h.Incarnation != old && h.State == "live" })
 	})
