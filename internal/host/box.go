@@ -363,7 +363,7 @@ func (h *Host) commitEach(commits []ledger.Commit) []error {
 	for i := range commits {
 		commits[i].By, commits[i].Witness = h.self, len(commits[i].Put) > 0 && !h.storeUnchecked.Load()
 	}
-	errs := h.ledger.CommitEach(h.life, commits)
+	errs := h.commitInProvedStore(commits)
 	for i, err := range errs {
 		if err == nil && commits[i].Upload != (pack.UploadID{}) {
 			h.witnesses.noteSave(commits[i].Put)

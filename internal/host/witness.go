@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -148,65 +146,5 @@ func (h *Host) storeWitness(since int64) error {
 	w.own.latest.Store(new(w.last))
 	w.took.Store(int64(time.Since(began)))
 	w.covered.Store(rev)
-	return nil
-}
-
-const wrongStoreProblem = "its store is not the one that the cluster last used; correct it, or run `forkyard fsck` to accept a whole copy"
-
-// checkStore fails until the store has once been seen to be the cluster's, and any restore of etcd that it shows has been declared.
-// Nothing is written there before. It waits for the store only as long as listing lasts.
-func (h *Host) checkStore(ctx, listing context.Context) error {
-	for h.storeUnchecked.Load() {
-		before, err := h.ledger.GetStoreMark(ctx)
-		if err != nil {
-			return err
-		}
-		names, listErr := blob.Names(listing, h.config.Store, ledger.StoreMarkPrefix)
-		if err := cmp.Or(h.ledger.NoticeRestore(ctx, append(names, h.keptWitness())), listErr); err != nil {
-			return err
-		}
-		if _, top := ledger.StoreMarkCounts(names); top >= before.Stored {
-			h.storeUnchecked.Store(false)
-			break
-		}
-		// A listing can miss both a mark that goes and the one that comes.
-		if after, err := h.ledger.GetStoreMark(ctx); err != nil {
-			return err
-		} else if after.Stored == before.Stored {
-			h.storeDiffered.Store(true)
-			return h.storeRefusal()
-		}
-	}
-	return nil
-}
-
-// recheckStore notices that the cluster has moved to another store since checkStore succeeded. Without every answer it changes nothing.
-func (h *Host) recheckStore() {
-	ctx, cancel := context.WithTimeout(h.life, recheckTimeout)
-	defer cancel()
-	before, err := h.ledger.GetStoreMark(ctx)
-	if err != nil || before.Stored == 0 {
-		return
-	}
-	if _, err := h.config.Store.Get(ctx, ledger.StoreMarkName(before.Stored), 0, 1); !errors.Is(err, blob.ErrNotFound) {
-		return
-	}
-	names, err := blob.Names(ctx, h.config.Store, ledger.StoreMarkPrefix)
-	if _, top := ledger.StoreMarkCounts(names); err != nil || top >= before.Stored {
-		return
-	}
-	if after, err := h.ledger.GetStoreMark(ctx); err == nil && after.Count == before.Count && after.Stored == before.Stored {
-		h.storeDiffered.Store(true)
-		h.storeUnchecked.Store(true)
-	}
-}
-
-const recheckTimeout = 2 * time.Second
-
-// storeRefusal returns an error while the store is known to be the wrong one.
-func (h *Host) storeRefusal() error {
-	if h.storeDiffered.Load() && h.storeUnchecked.Load() {
-		return api.Errorf(api.Unavailable, "host %s takes no work, as %s", h.config.Name, wrongStoreProblem)
-	}
 	return nil
 }

@@ -25,18 +25,17 @@ func TestARunningHostNoticesThatTheClusterHasLeftItsStore(t *testing.T) {
 	store, err := blob.Open(ctx, t.TempDir())
 	check(err)
 	h := &Host{life: ctx, ledger: records, config: Config{Store: store}}
-	for count, isHere := range []bool{true, true, false, true} {
-		mark, err := records.GetStoreMark(ctx)
+	other, err := blob.Open(ctx, t.TempDir())
+	check(err)
+	for i, used := range []blob.Store{store, store, other, store} {
+		check(records.AcceptStore(ctx, used, func() (bool, error) { return true, nil }))
+		marks, err := records.CheckMarks(ctx, used)
 		check(err)
-		mark, err = records.RaiseStoreMark(ctx, mark, uint64(count+1))
+		_, err = records.MarkStore(ctx, used, marks)
 		check(err)
-		if isHere {
-			check(store.Put(ctx, ledger.StoreMarkName(mark.Count), nil))
-		}
-		check(records.ConfirmStoreMark(ctx, mark))
 		h.recheckStore()
-		if err := h.checkStore(ctx, ctx); (err == nil) != isHere {
-			t.Errorf("mark %d is in its store: %v, and a save gets %v", mark.Count, isHere, err)
+		if err := h.checkStore(ctx, ctx); (err == nil) != (used == store) {
+			t.Errorf("mark %d is in its store: %v, and a save gets %v", i, used == store, err)
 		}
 	}
 }

@@ -22,13 +22,6 @@ const storeCalls = 32
 // recheckInterval is how long a sweep goes on without a look for a restore of etcd. A restore takes longer.
 const recheckInterval = 2 * time.Second
 
-var (
-	errRestored = api.Errorf(api.Corrupt,
-		"etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
-	errWrongStore = api.Errorf(api.Corrupt,
-		"this is not the store that the cluster last used, so nothing is collected; correct it, or run `forkyard fsck` to accept a whole copy")
-)
-
 // measure lists the store, and tells the ledger's storage account unless it is the wrong store.
 func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
 	if j.wrongStore.Load() || j.storeUnchecked.Load() {
@@ -41,110 +34,6 @@ func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
 		return packs.bytes(), err
 	})
 	return packs, err
-}
-
-// marks is what the ledger and the store say of each other.
-type marks struct {
-	ledger.StoreMark
-	// names are those under ledger.StoreMarkPrefix. inStore has the counts among them, and top the highest.
-	names   []string
-	inStore []uint64
-	top     uint64
-	// stored is what the ledger knew to be in the store before that was listed.
-	stored uint64
-}
-
-func (j *Janitor) readMarks(ctx context.Context) (m marks, err error) {
-	// Both rise while this runs, so each is read before the one that it must not pass.
-	before, err := j.ledger.GetStoreMark(ctx)
-	if err != nil {
-		return m, err
-	}
-	m.stored = before.Stored
-	if m.names, err = blob.Names(ctx, j.store, ledger.StoreMarkPrefix); err != nil {
-		return m, err
-	}
-	m.inStore, m.top = ledger.StoreMarkCounts(m.names)
-	if m.StoreMark, err = j.ledger.GetStoreMark(ctx); err == nil {
-		j.wrongStore.Store(m.isWrongStore())
-		j.markSeen.Store(m.isRightStore())
-	}
-	return m, err
-}
-
-func (m marks) isWrongStore() bool { return m.top < m.stored && m.Stored == m.stored }
-
-// checkMark fails unless the ledger and the store belong together. If it finds
-// that etcd was restored, it declares that.
-func (j *Janitor) checkMark(ctx context.Context) (marks, error) {
-	m, err := j.readMarks(ctx)
-	switch {
-	case err != nil:
-		return m, err
-	case m.Behind(m.names):
-		return m, cmp.Or(j.ledger.NoticeRestore(ctx, m.names), errRestored)
-	case m.Restored:
-		return m, errRestored
-	case m.top < m.stored && m.Stored != m.stored:
-		// A listing is no snapshot: it can miss both the mark that went and the one that came.
-		return j.checkMark(ctx)
-	case m.top < m.stored:
-		return m, errWrongStore
-	}
-	return m, nil
-}
-
-// raiseMark raises the mark in the ledger and then in the store, and returns
-// the revision of the former.
-func (j *Janitor) raiseMark(ctx context.Context, m marks) (int64, error) {
-	raised, err := j.ledger.RaiseStoreMark(ctx, m.StoreMark, max(m.Count, m.top)+1)
-	if err != nil {
-		return 0, err
-	}
-	if err := j.store.Put(ctx, ledger.StoreMarkName(raised.Count), nil); err != nil {
-		return 0, err
-	}
-	if err := j.ledger.ConfirmStoreMark(ctx, raised); err != nil {
-		return 0, err
-	}
-	for _, count := range m.inStore {
-		if err := j.store.Delete(ctx, ledger.StoreMarkName(count)); err != nil {
-			return 0, err
-		}
-	}
-	// Each host leaves one, so there may be a thousand.
-	_, needless := ledger.Witnesses(m.names)
-	return raised.Rev, blob.DeleteAll(ctx, j.store, needless)
-}
-
-// safeRevision returns a revision from after the call began, such that a restore
-// of etcd to any earlier one will be noticed.
-func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
-	for {
-		m, err := j.checkMark(ctx)
-		if err != nil {
-			return 0, err
-		}
-		if rev, err := j.raiseMark(ctx, m); !errors.Is(err, ledger.ErrConflict) {
-			return rev, err
-		}
-	}
-}
-
-// markNewStore returns a task that gives a new cluster its first mark at once, so that hosts can tell its store from another.
-func (j *Janitor) markNewStore() func(context.Context) error {
-	marked := false
-	return func(ctx context.Context) error {
-		if marked {
-			return nil
-		}
-		m, err := j.ledger.GetStoreMark(ctx)
-		if err == nil && m.Stored == 0 && !m.Restored {
-			_, err = j.safeRevision(ctx)
-		}
-		marked = err == nil
-		return err
-	}
 }
 
 // collect deletes the packs that no root reaches, adds them to res, and returns the others.

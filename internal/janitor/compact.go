@@ -35,7 +35,7 @@ const (
 // compactInBackground leaves young packs alone. Most die soon anyway, and hosts
 // have them in their caches under their present names.
 func (j *Janitor) compactInBackground(ctx context.Context) error {
-	if _, err := j.checkMark(ctx); err != nil {
+	if err := j.checkWritable(ctx); err != nil {
 		return err
 	}
 	packs, err := j.list(ctx)

@@ -32,28 +32,47 @@ const (
 // delete. If nothing is missing or damaged, it accepts a restored etcd or a
 // copied store, and collection goes on.
 func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResponse, error) {
-	marks, err := j.checkMark(ctx)
-	stopped := errors.Is(err, errRestored) || errors.Is(err, errWrongStore)
-	if stopped {
-		marks, err = j.readMarks(ctx)
-	}
+	marks, err := j.readMarks(ctx)
 	if err != nil {
 		return nil, err
 	}
 	res, err := j.check(ctx, req.Quick)
+	if err == nil && isWhole(res) && marks.WrongStore() {
+		err = j.ledger.AcceptStore(ctx, j.store, func() (bool, error) {
+			// A host may have saved into another store during the check.
+			again, err := j.check(ctx, true)
+			res.Missing, res.Damaged = again.GetMissing(), again.GetDamaged()
+			return isWhole(res), err
+		})
+	}
+	if err == nil && isWhole(res) && (marks.Restored || marks.WrongStore()) {
+		err = j.resumeCollection(ctx, marks.StoreMark)
+	}
+	if errors.Is(err, ledger.ErrConflict) {
+		err = api.Errorf(api.Unavailable, "during the check, a role has used another copy of the store, or etcd was restored again")
+	}
 	if err != nil {
 		return nil, err
 	}
-	res.WrongStore = marks.isWrongStore() && len(res.Missing)+len(res.Damaged) > 0
-	if stopped && len(res.Missing)+len(res.Damaged) == 0 {
-		if err := j.ledger.VoidRestored(ctx); err != nil {
-			return nil, err
-		}
-		if _, err := j.raiseMark(ctx, marks); err != nil {
-			return nil, err
-		}
-	}
+	res.WrongStore = marks.WrongStore() && !isWhole(res)
 	return res, nil
+}
+
+func isWhole(res *api.FsckResponse) bool { return len(res.Missing)+len(res.Damaged) == 0 }
+
+// resumeCollection ends any restore that checked has seen.
+func (j *Janitor) resumeCollection(ctx context.Context, checked ledger.StoreMark) error {
+	if err := j.ledger.VoidRestored(ctx); err != nil {
+		return err
+	}
+	m, err := j.readMarks(ctx)
+	if err == nil {
+		_, err = j.raiseMark(ctx, m)
+	}
+	if err != nil {
+		return err
+	}
+	return j.ledger.ClearRestore(ctx, checked)
 }
 
 func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, error) {
@@ -302,6 +321,9 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	var uncached []ledger.Commit
 	var runners []*ledger.Sandbox
 	_, readErr := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
+		if s, ok := r.(*ledger.Sandbox); ok && s.Destroyed { // it needs nothing, and may have to wait for this very check
+			return
+		}
 		root := ledger.RootOf(r)
 		for _, id := range root.Packs {
 			if f.missing[id] || f.damaged[id] != nil {

@@ -26,6 +26,7 @@ import (
 
 // How often each task is done, at most.
 const (
+	markInterval     = 250 * time.Millisecond
 	failoverInterval = 500 * time.Millisecond
 	expiryInterval   = time.Second
 	tidyInterval     = 10 * time.Second
@@ -157,7 +158,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
 	every("compacting history", historyInterval, 0, j.chore(&j.forgetting, (&history{ledger: j.ledger}).checkedStep))
 	every("sweeping terms", historyInterval, 0, j.ifFirst(j.sweepTerms()))
-	every("marking the store", expiryInterval, 0, j.ifFirst(j.markNewStore()))
+	every("marking the store", markInterval, 0, j.ifFirst(j.markOnDemand))
 	every("collection", collectInterval, restFactor, j.ifFirst(j.collectInBackground()))
 	every("compaction", compactInterval, restFactor, j.ifFirst(j.compactInBackground))
 	if j.config.Capacity > 0 {

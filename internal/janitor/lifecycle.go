@@ -29,6 +29,19 @@ const (
 	versionsKept = 24 * time.Hour
 )
 
+// purgeVersions stops as collection does: after a restore, old versions may be all that is left of what it needs.
 func (j *Janitor) purgeVersions(ctx context.Context) error {
-	return blob.PurgeVersions(ctx, j.store, versionsKept)
+	first, err := j.ledger.GetStoreMark(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go j.stopWithoutEtcd(ctx, stop)
+	return blob.PurgeVersions(ctx, j.store, versionsKept, func() error {
+		if err := j.checkWritable(ctx); err != nil {
+			return err
+		}
+		return j.checkEra(ctx, first)
+	})
 }

@@ -38,7 +38,7 @@ func (j *Janitor) helpers(stored uint64) (addresses []string) {
 
 // Compact implements api.Janitor.
 func (j *Janitor) Compact(ctx context.Context, req *api.CompactRequest) (*api.CompactResponse, error) {
-	if _, err := j.checkMark(ctx); err != nil {
+	if err := j.checkWritable(ctx); err != nil {
 		return nil, err
 	}
 	packs, err := j.list(ctx)
@@ -83,7 +83,7 @@ func (j *Janitor) compactTogether(ctx context.Context, packs listing, within sco
 func (j *Janitor) Check(ctx context.Context, req *api.CheckRequest, out *connect.ServerStream[api.CheckResponse]) error {
 	if marks, err := j.readMarks(ctx); err != nil {
 		return err
-	} else if marks.isWrongStore() {
+	} else if marks.WrongStore() {
 		return errWrongStore // the janitor that has asked then checks this part itself
 	}
 	v, err := j.readView(ctx, req.Revision)

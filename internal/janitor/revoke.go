@@ -67,19 +67,19 @@ func (j *Janitor) revoke(ctx context.Context, ids []ledger.IncarnationID, revoke
 		switch m, err := j.readMarks(ctx); {
 		case err != nil:
 			return err
-		case m.stored == 0: // no host enrols before the store has a mark
+		case m.Stored == 0: // no host enrols before the store has a mark
 			for _, id := range ids {
 				revoked(id)
 			}
 			return nil
-		case !m.isRightStore():
+		case m.Restored && m.Top > 0:
+			// The store was put back with etcd. Were it only a copy, no host would start anything before it had revoked these in the right one.
+		case m.WrongStore():
 			return errWrongStore
 		}
 	}
 	return ledger.Revoke(ctx, j.store, ids, revoked)
 }
-
-func (m marks) isRightStore() bool { return m.stored > 0 && m.top >= m.stored }
 
 // sweepTerms returns a task that removes from the store what hosts that have gone have left of their terms.
 func (j *Janitor) sweepTerms() func(context.Context) error {

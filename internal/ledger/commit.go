@@ -15,7 +15,7 @@ import (
 const (
 	// MaxCommit is how many records one Commit may name in all. A sandbox taken
 	// from another incarnation counts twice, and Once counts as one.
-	MaxCommit = kv.MaxNestedCmps - 2
+	MaxCommit = kv.MaxNestedCmps - 3
 	// MaxLabels bounds the labels of a record, and the distinct labels of a fork.
 	MaxLabels = 64
 	// KeyMemory is how long a Commit's Once is remembered.
@@ -39,7 +39,7 @@ type Commit struct {
 	// By is the writer, which must be live. It is nil for a gateway.
 	By *Incarnation
 	// Upload, unless zero, must be By's and open. Every pack that the records
-	// take from it must be in the store already.
+	// take from it must be in the store already. Any proof of that store must still hold (ErrStoreUnproved).
 	Upload pack.UploadID
 	// CloseUpload closes Upload, if the commit succeeds.
 	CloseUpload bool
@@ -93,6 +93,9 @@ func (l *Ledger) CommitEach(ctx context.Context, commits []Commit) []error {
 			continue
 		}
 		defer done()
+		if moved := l.proof.movedRev.Load(); moved != nil && c.Upload != (pack.UploadID{}) {
+			ch.require(kv.Unchanged(storeMovedKey, *moved), ErrStoreUnproved)
+		}
 		if which[ch] = i; len(ch.members) == 0 {
 			plain = append(plain, ch)
 		} else {

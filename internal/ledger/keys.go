@@ -62,6 +62,8 @@ const (
 	agesKey       = "fy/ages"
 	markKey       = "fy/mark"
 	storedMarkKey = "fy/mark-stored"
+	wantedMarkKey = "fy/mark-wanted" // put by a role that waits for a new mark
+	storeMovedKey = "fy/store-moved" // put when the cluster may move to another copy of its store
 	restoredKey   = "fy/restored"
 	witnessKey    = "fy/witness" // its version is the count of a Witness
 	eraKey        = "fy/era"     // the floor of the last restore

@@ -55,6 +55,7 @@ type Ledger struct {
 	lanes      lanes
 	groups     groupWrites
 	space      space
+	proof      storeProof
 	// reading counts the records that a host is reading in bulk. It is nil for any other role.
 	reading atomic.Pointer[semaphore.Weighted]
 	// stampsSeen is the revision up to which Tidy has looked at the stamps.

@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -414,7 +415,7 @@ func TestEmbeddedKeepsRecords(t *testing.T) {
 		server := must(embedded.Start(t.Context(), embedded.Config{Dir: dir}))
 		l := must(Open(t.Context(), Config{Endpoints: server.Endpoints()}))
 		mark := must(l.GetStoreMark(t.Context()))
-		if must(l.RaiseStoreMark(t.Context(), mark, mark.Count+1)); mark.Moved {
+		if must(l.MarkStore(t.Context(), must(blob.Open(t.Context(), t.TempDir())), Marks{StoreMark: mark, Top: mark.Count})); mark.Moved {
 			t.Error("a restart looks like a restore")
 		}
 		clusters = append(clusters, l.ClusterID())

@@ -27,11 +27,15 @@ type StoreMark struct {
 	Moved bool
 	// Restored says that a restore has been declared, and not yet cleared.
 	Restored bool
+	// Wanted says that a role has asked for a new mark since Rev.
+	Wanted bool
 
-	etcd        uint64
-	restoredRev int64
-	witness     Witness
-	eraRev      int64
+	etcd    uint64
+	witness Witness
+	// awaited is what Stored must reach before any save is committed.
+	awaited uint64
+
+	restoredRev, eraRev, storedRev, movedRev int64
 }
 
 // Era changes whenever a restore is declared.
@@ -39,7 +43,8 @@ func (m StoreMark) Era() uint64 { return m.witness.era }
 
 // GetStoreMark reads the mark.
 func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
-	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey))
+	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey),
+		kv.Get(storeMovedKey), kv.Get(wantedMarkKey))
 	if err != nil {
 		return StoreMark{}, err
 	}
@@ -52,25 +57,16 @@ func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	mark.Stored, _ = binary.Uvarint(res.Replies[1].One().Value)
 	mark.Moved, mark.Restored = mark.Rev != 0 && m.EtcdCluster != res.Cluster, mark.restoredRev != 0
 	mark.witness, mark.eraRev = decodeWitness(res.Replies[4].One(), res.Replies[5].One()), res.Replies[4].One().Rev
+	mark.awaited, _ = binary.Uvarint(res.Replies[6].One().Value)
+	mark.storedRev, mark.movedRev, mark.Wanted = res.Replies[1].One().Rev, res.Replies[6].One().Rev, res.Replies[7].One().Rev > mark.Rev
 	return mark, err
 }
 
-// RaiseStoreMark sets m's count, and clears any restore that m has seen. It fails
-// with ErrConflict if m is out of date.
-func (l *Ledger) RaiseStoreMark(ctx context.Context, m StoreMark, count uint64) (StoreMark, error) {
+// ClearRestore ends the restore that m has seen, if any. It fails with ErrConflict if there has been another.
+func (l *Ledger) ClearRestore(ctx context.Context, m StoreMark) error {
 	ch := new(change)
-	ch.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
-	ch.require(kv.Unchanged(restoredKey, m.restoredRev), ErrConflict)
-	ch.put(markKey, mustMarshal(&recordpb.Mark{Count: count, EtcdCluster: m.etcd}))
+	ch.require(kv.Unchanged(eraKey, m.eraRev), ErrConflict)
 	ch.delete(restoredKey)
-	rev, err := l.apply(ctx, ch)
-	return StoreMark{Count: count, Stored: m.Stored, Rev: rev, etcd: m.etcd}, err
-}
-
-// ConfirmStoreMark records that m's count is in the store.
-func (l *Ledger) ConfirmStoreMark(ctx context.Context, m StoreMark) error {
-	ch := new(change)
-	ch.put(storedMarkKey, binary.AppendUvarint(nil, m.Count))
 	_, err := l.apply(ctx, ch)
 	return err
 }

@@ -12,7 +12,7 @@ and takes no sandboxes. It looks again every second, so an `fsck` that accepts a
 
 **Test.** `TestAHostWithTheWrongStoreSavesNothingThere` in [damaged_store_test.go](../../test/bugs/damaged_store_test.go), which failed without the fix.
 
-**Cost.** Two more reads of etcd when a host starts. On a copy of the store that lacks the latest mark, hosts wait for `fsck`, where only collection did. A copy that has the latest mark passes for the store.
+**Cost.** Two more reads of etcd when a host starts. On a copy of the store that lacks the latest mark, hosts wait for `fsck`, where only collection did. A copy that had the latest mark passed for the store, until [OP-1](earlier-copy-of-the-store.md).
 
 **Attempts to break it.** An independent check reran the first script, which passes. Beside a host with the wrong store, 195 rounds of snapshot, pause, resume, rollback and fork, 42 imports and 61 collections all succeeded.
 With the store put back to an older copy, `fsck` named what was missing, and once that was deleted a second one let the host in. Nothing broke it.

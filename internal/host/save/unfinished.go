@@ -2,9 +2,12 @@ package save
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // The upload of a pause that has failed, or whose caller has gone, stays open for a while. The next
@@ -34,6 +37,19 @@ func (p *Pipeline) Resume(ctx context.Context, sandboxes ...string) (*Upload, er
 	})
 	if up == nil {
 		return p.Begin(ctx, Options{Bulk: len(sandboxes) > 1})
+	}
+	// What has failed the last try may have taken its packs too.
+	err := p.config.Check(ctx)
+	if err == nil {
+		err = up.attempt.Verify(ctx)
+	}
+	switch {
+	case errors.Is(err, pack.ErrLost):
+		up.Close()
+		return p.Resume(ctx, sandboxes...)
+	case err != nil:
+		up.KeepFor(slices.Clone(sandboxes)...)
+		return nil, err
 	}
 	up.attempt.Retry()
 	return up, nil

@@ -16,7 +16,8 @@ const mostPurged = 200_000
 
 // PurgeVersions frees what a bucket with versions has kept of the store's objects for longer than keep since they were deleted.
 // It leaves that to a lifecycle rule for old versions, if there is one, and does nothing if it cannot tell whether there are versions.
-func PurgeVersions(ctx context.Context, store Store, keep time.Duration) error {
+// It asks allowed before each batch, and stops at its error.
+func PurgeVersions(ctx context.Context, store Store, keep time.Duration, allowed func() error) error {
 	s, prefix := bucketOf(store)
 	if s == nil || !s.keepsVersions(ctx) {
 		return nil
@@ -32,8 +33,11 @@ func PurgeVersions(ctx context.Context, store Store, keep time.Duration) error {
 		old, err = call(ctx, s.endpoints, s.long, sizeUnit, func(ctx context.Context, c *minio.Core) ([]object, error) {
 			return s.oldVersions(ctx, c, prefix, time.Now().Add(-keep))
 		})
-		if err == nil {
-			more, err = len(old) == mostPurged, s.removeAll(ctx, old)
+		for more = len(old) == mostPurged; len(old) > 0 && err == nil; old = old[min(DeleteBatch, len(old)):] {
+			if err := allowed(); err != nil {
+				return err
+			}
+			err = s.removeAll(ctx, old[:min(DeleteBatch, len(old))])
 		}
 	}
 	if err != nil {

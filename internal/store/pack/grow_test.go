@@ -25,6 +25,8 @@ func (s *pacedStore) Put(_ context.Context, name string, data []byte) error {
 	return nil
 }
 
+func (*pacedStore) Get(context.Context, string, int64, int64) ([]byte, error) { return nil, nil }
+
 func TestPacksGrowOnlyOnAQuickStore(t *testing.T) {
 	for perMiB, want := range map[time.Duration]struct{ packs, kept int }{10 * time.Millisecond: {12, 9}, time.Second: {21, 21}} {
 		synctest.Test(t, func(t *testing.T) {

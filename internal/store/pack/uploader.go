@@ -2,12 +2,15 @@ package pack
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -22,6 +25,8 @@ const (
 	LargeSize, growAfter, quickPut = 16 << 20, 32 << 20, 500 * time.Millisecond
 	// These bound an uploader's packs in flight, and so its memory.
 	maxPuts, maxLargePuts = 8, 4
+	// shortestRestore is less than it takes to put a store back from a backup.
+	shortestRestore = 2 * time.Second
 )
 
 // Uploader is a Sink that compresses chunks into the packs of one upload, and puts each in the store when it is full.
@@ -48,6 +53,9 @@ type Uploader struct {
 	// unstored has the packs that were sealed and are not in the store yet.
 	unstored map[ID][]byte
 	stored   map[ID]bool
+	// latest is the last pack to have been stored, at latestAt.
+	latest   ID
+	latestAt time.Time
 }
 
 // NewUploader returns an uploader for an upload that is open in the ledger. keep, if not nil, is lent each pack.
@@ -176,9 +184,13 @@ func (u *Uploader) put(id ID, data []byte) chan struct{} {
 			return
 		}
 		u.quick.Store(time.Since(began) <= quickPut*time.Duration(max(len(data), Size))/Size)
+		if err := u.checkLatest(); err != nil {
+			u.fail(err)
+			return
+		}
 		u.mu.Lock()
 		delete(u.unstored, id)
-		u.stored[id] = true
+		u.stored[id], u.latest, u.latestAt = true, id, time.Now()
 		u.mu.Unlock()
 		if pool := u.poolFor(cap(data)); pool != nil {
 			kept.Wait()
@@ -186,6 +198,41 @@ func (u *Uploader) put(id ID, data []byte) chan struct{} {
 		}
 	}()
 	return done
+}
+
+// checkLatest fails if the store has been silent, and has come back without the pack that it took last.
+func (u *Uploader) checkLatest() error {
+	u.mu.Lock()
+	id, at := u.latest, u.latestAt
+	u.mu.Unlock()
+	if at.IsZero() || time.Since(at) < shortestRestore {
+		return nil
+	}
+	return u.lookFor(u.ctx, id)
+}
+
+// ErrLost means that the store no longer has a pack that it had taken. The upload is then of no use.
+var ErrLost = errors.New("the store has lost part of an upload, as if it was put back from a backup")
+
+func (u *Uploader) lookFor(ctx context.Context, id ID) error {
+	_, err := u.store.Get(ctx, id.String(), 0, 1)
+	if errors.Is(err, blob.ErrNotFound) { // which would say that something saved is damaged
+		return fmt.Errorf("%w: %v", ErrLost, id)
+	}
+	return err
+}
+
+// Verify asks the store for every pack that it has taken. It fails with ErrLost.
+func (u *Uploader) Verify(ctx context.Context) error {
+	u.mu.Lock()
+	stored := maps.Clone(u.stored)
+	u.mu.Unlock()
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(4 * maxPuts)
+	for id := range stored {
+		all.Go(func() error { return u.lookFor(ctx, id) })
+	}
+	return all.Wait()
 }
 
 // Retry makes an uploader that has failed usable again. It keeps the packs that are stored, and puts the others anew.

@@ -1,0 +1,95 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
+)
+
+const wrongStoreProblem = "its store is not the one that the cluster last used; correct it, or run `forkyard fsck` to accept a whole copy"
+
+// checkStore fails until the store has been proved to be the cluster's, and any restore of etcd that it shows has been declared.
+// Nothing but a mark is written there before. It waits for the store only as long as proving lasts.
+func (h *Host) checkStore(ctx, proving context.Context) error {
+	if !h.storeUnchecked.Load() {
+		return nil
+	}
+	if err := h.ledger.NoticeRestore(ctx, []string{h.keptWitness()}); err != nil {
+		return err
+	}
+	return h.proveStore(proving)
+}
+
+func (h *Host) proveStore(ctx context.Context) error {
+	switch err := h.ledger.ProveStore(ctx, h.writer()); {
+	case errors.Is(err, ledger.ErrWrongStore):
+		h.storeDiffered.Store(true)
+		h.storeUnchecked.Store(true)
+		return h.wrongStore()
+	case err != nil:
+		return fmt.Errorf("host %s cannot check its store: %w", h.config.Name, err)
+	}
+	h.storeUnchecked.Store(false)
+	return nil
+}
+
+// recheckStore notices that the cluster has moved to another store since checkStore succeeded. Without every answer it changes nothing.
+func (h *Host) recheckStore() {
+	ctx, cancel := context.WithTimeout(h.life, recheckTimeout)
+	defer cancel()
+	before, err := h.ledger.GetStoreMark(ctx)
+	if err != nil || before.Stored == 0 {
+		return
+	}
+	if _, err := h.config.Store.Get(ctx, ledger.StoreMarkName(before.Stored), 0, 1); !errors.Is(err, blob.ErrNotFound) {
+		return
+	}
+	if _, err := h.ledger.CheckMarks(ctx, h.config.Store); errors.Is(err, ledger.ErrWrongStore) {
+		h.storeDiffered.Store(true)
+		h.storeUnchecked.Store(true)
+	}
+}
+
+const recheckTimeout = 2 * time.Second
+
+// storeRefusal returns an error while the store is known to be the wrong one.
+func (h *Host) storeRefusal() error {
+	if h.storeDiffered.Load() && h.storeUnchecked.Load() {
+		return h.wrongStore()
+	}
+	return nil
+}
+
+func (h *Host) wrongStore() error {
+	return api.Errorf(api.Unavailable, "host %s takes no work, as %s", h.config.Name, wrongStoreProblem)
+}
+
+// commitInProvedStore sends again the commits that have to wait for another look at the store.
+func (h *Host) commitInProvedStore(commits []ledger.Commit) []error {
+	errs := h.ledger.CommitEach(h.life, commits)
+	var again []ledger.Commit
+	var places []int
+	for i, err := range errs {
+		if errors.Is(err, ledger.ErrStoreUnproved) {
+			again, places = append(again, commits[i]), append(places, i)
+		}
+	}
+	if len(again) == 0 {
+		return errs
+	}
+	refusal := h.proveStore(h.life)
+	outcomes := slices.Repeat([]error{refusal}, len(again))
+	if refusal == nil {
+		outcomes = h.commitInProvedStore(again)
+	}
+	for i, place := range places {
+		errs[place] = outcomes[i]
+	}
+	return errs
+}

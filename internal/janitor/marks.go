@@ -1,0 +1,98 @@
+package janitor
+
+import (
+	"context"
+	"errors"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
+)
+
+var (
+	errRestored = api.Errorf(api.Corrupt,
+		"etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
+	errWrongStore = api.Errorf(api.Corrupt,
+		"this is not the store that the cluster last used, so nothing is collected; correct it, or run `forkyard fsck` to accept a whole copy")
+)
+
+// readMarks declares any restore of etcd that they show.
+func (j *Janitor) readMarks(ctx context.Context) (ledger.Marks, error) {
+	m, err := j.ledger.CheckMarks(ctx, j.store)
+	if err != nil && !errors.Is(err, ledger.ErrWrongStore) {
+		return m, err
+	}
+	j.wrongStore.Store(m.WrongStore())
+	j.markSeen.Store(m.Stored > 0 && !m.WrongStore())
+	return m, nil
+}
+
+// checkMark fails unless the ledger and the store belong together.
+func (j *Janitor) checkMark(ctx context.Context) (ledger.Marks, error) {
+	m, err := j.readMarks(ctx)
+	switch {
+	case err != nil:
+		return m, err
+	case m.Restored:
+		return m, errRestored
+	case m.WrongStore():
+		return m, errWrongStore
+	}
+	return m, nil
+}
+
+// raiseMark returns a later mark than m, and deletes what that makes needless.
+func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, error) {
+	raised, err := j.ledger.MarkStore(ctx, j.store, m)
+	if errors.Is(err, ledger.ErrWrongStore) {
+		err = errWrongStore
+	}
+	if err != nil {
+		return raised, err
+	}
+	// Each host leaves a witness, so there may be a thousand.
+	_, needless := ledger.Witnesses(m.Names)
+	counts, _ := ledger.StoreMarkCounts(m.Names)
+	for _, count := range counts {
+		needless = append(needless, ledger.StoreMarkName(count))
+	}
+	return raised, blob.DeleteAll(ctx, j.store, needless)
+}
+
+// safeRevision returns a revision from after the call began, such that a restore
+// of etcd to any earlier one will be noticed.
+func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
+	m, err := j.checkMark(ctx)
+	if err != nil {
+		return 0, err
+	}
+	raised, err := j.raiseMark(ctx, m)
+	if err == nil && raised.Era() != m.Era() {
+		err = errRestored
+	}
+	return raised.Rev, err
+}
+
+// markOnDemand gives a new cluster its first mark, and a role that has started the one by which it tells the store from a copy.
+func (j *Janitor) markOnDemand(ctx context.Context) error {
+	if m, err := j.ledger.GetStoreMark(ctx); err != nil || m.Stored > 0 && !m.Wanted {
+		return err
+	}
+	m, err := j.readMarks(ctx)
+	if err == nil && !m.WrongStore() {
+		_, err = j.ledger.MarkStore(ctx, j.store, m)
+	}
+	return err
+}
+
+// checkWritable comes before a compaction or a purge.
+func (j *Janitor) checkWritable(ctx context.Context) error {
+	m, err := j.checkMark(ctx)
+	if err == nil && m.Stored == 0 {
+		_, err = j.raiseMark(ctx, m)
+	}
+	if err != nil {
+		return err
+	}
+	return j.ledger.ProveStore(ctx, j.store)
+}

@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/store/blob"
+)
+
+// A copy of a store has its marks too, so only a new mark tells the two apart (test/model/marks.pml).
+//
+//   - Each count is put in one store, and is confirmed only while it is the highest. So of two copies, one has Stored.
+//   - A process proves its store by finding in it a confirmed mark that was raised after it began.
+//   - A mark that is confirmed without such proof may move the cluster to another copy. No save is then committed
+//     until its writer has looked at its own store again.
+const (
+	// janitorPatience is how long a new mark is left to a janitor, so that it is a janitor's store that counts if there is one.
+	janitorPatience = 3 * time.Second
+	// markPatience is how long another's mark is first left to arrive.
+	markPatience = time.Second
+)
+
+var (
+	// ErrWrongStore means that a store lacks the cluster's latest mark.
+	ErrWrongStore = errors.New("this is not the store that the cluster last used")
+	// ErrStoreUnproved means that a commit must wait for ProveStore.
+	ErrStoreUnproved = errors.New("the cluster may have moved to another store")
+
+	errUnmarked = errors.New("no janitor has marked the new cluster's store yet")
+)
+
+// storeProof is what this process knows of its store.
+type storeProof struct {
+	held atomic.Bool
+	// movedRev is the revision of storeMovedKey that it was last held for.
+	movedRev atomic.Pointer[int64]
+}
+
+// Marks is what etcd and a store say of each other.
+type Marks struct {
+	StoreMark
+	// Names are those under StoreMarkPrefix, and Top is the highest count among them.
+	Names []string
+	Top   uint64
+}
+
+// WrongStore reports whether the store is behind etcd.
+func (m Marks) WrongStore() bool { return m.Top < m.Stored }
+
+// ReadMarks lists the store's marks, and reads etcd's after that.
+func (l *Ledger) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err error) {
+	if m.StoreMark, err = l.GetStoreMark(ctx); err != nil {
+		return m, err
+	}
+	for {
+		before := m.Stored
+		if m.Names, err = blob.Names(ctx, store, StoreMarkPrefix); err != nil {
+			return m, err
+		}
+		_, m.Top = StoreMarkCounts(m.Names)
+		// A listing is no snapshot: it can miss both the mark that went and the one that came.
+		if m.StoreMark, err = l.GetStoreMark(ctx); err != nil || !m.WrongStore() || m.Stored == before {
+			return m, err
+		}
+	}
+}
+
+// CheckMarks is ReadMarks, but first declares any restore of etcd that they show. It fails with ErrWrongStore.
+func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error) {
+	for {
+		m, err := l.ReadMarks(ctx, store)
+		switch {
+		case err != nil:
+			return m, err
+		case m.Behind(m.Names):
+			if err := l.NoticeRestore(ctx, m.Names); err != nil {
+				return m, err
+			}
+		case m.WrongStore():
+			l.proof.held.Store(false)
+			return m, ErrWrongStore
+		default:
+			return m, nil
+		}
+	}
+}
+
+// ProveStore must succeed before this process writes a pack, and again after ErrStoreUnproved. It fails with ErrWrongStore.
+func (l *Ledger) ProveStore(ctx context.Context, store blob.Store) error {
+	first, err := l.CheckMarks(ctx, store)
+	proves := func(m StoreMark) bool {
+		return m.Stored >= m.awaited && (l.proof.held.Load() || m.Stored > first.Count)
+	}
+	if err == nil && !proves(first.StoreMark) {
+		_, err = l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(wantedMarkKey, nil)}})
+	}
+	if err == nil {
+		_, err = l.awaitMark(ctx, store, first, janitorPatience, proves)
+	}
+	return err
+}
+
+// MarkStore is for a janitor. It returns a mark that has been both raised and confirmed since CheckMarks gave first. It fails with ErrWrongStore.
+func (l *Ledger) MarkStore(ctx context.Context, store blob.Store, first Marks) (Marks, error) {
+	if first.WrongStore() {
+		return first, ErrWrongStore
+	}
+	return l.awaitMark(ctx, store, first, 0, func(m StoreMark) bool { return m.Stored == m.Count && m.Count > first.Count })
+}
+
+// awaitMark returns marks that are enough. It makes one itself, unless another does within patience. Only one who has none makes a cluster's first.
+func (l *Ledger) awaitMark(ctx context.Context, store blob.Store, m Marks, patience time.Duration, enough func(StoreMark) bool) (_ Marks, err error) {
+	founds := patience == 0
+	for myTurn := founds; err == nil && !enough(m.StoreMark); {
+		if !myTurn {
+			count := m.Count
+			if err = l.pollMark(ctx, patience, enough); err == nil {
+				m, err = l.CheckMarks(ctx, store)
+			}
+			// Each raise spoils the one before, so a slow store must be given ever more time.
+			myTurn, patience = m.Count == count || m.Count == m.Stored, 2*patience
+		} else if m.Stored == 0 && !founds {
+			err = errUnmarked
+		} else if m, err = l.raiseMark(ctx, store, m); errors.Is(err, ErrConflict) {
+			myTurn, patience = false, max(patience, markPatience)
+			m, err = l.CheckMarks(ctx, store)
+		}
+	}
+	if err == nil {
+		l.proof.movedRev.Store(&m.movedRev)
+		l.proof.held.Store(true)
+	}
+	return m, err
+}
+
+func (l *Ledger) pollMark(ctx context.Context, patience time.Duration, enough func(StoreMark) bool) error {
+	for began := time.Now(); time.Since(began) < patience; {
+		if err := sleep(ctx, 20*time.Millisecond+time.Since(began)/8); err != nil {
+			return err
+		}
+		if m, err := l.GetStoreMark(ctx); err != nil || enough(m) {
+			return err
+		}
+	}
+	return nil
+}
+
+// raiseMark raises the count, puts it in the store and confirms it. It fails with ErrConflict if m is out of date, or another overtakes it.
+func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Marks, err error) {
+	m.Count = max(m.Count, m.Top) + 1
+	raise := new(change)
+	raise.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
+	raise.require(kv.Unchanged(storedMarkKey, m.storedRev), ErrConflict)
+	raise.require(kv.Unchanged(restoredKey, m.restoredRev), ErrConflict)
+	raise.put(markKey, mustMarshal(&recordpb.Mark{Count: m.Count, EtcdCluster: m.etcd}))
+	if m.Rev, err = l.apply(ctx, raise); err != nil {
+		return m, err
+	}
+	if err := store.Put(ctx, StoreMarkName(m.Count), nil); err != nil {
+		return m, err
+	}
+	confirm, moves := new(change), !l.proof.held.Load()
+	confirm.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
+	confirm.require(kv.Unchanged(storeMovedKey, m.movedRev), ErrConflict)
+	if confirm.put(storedMarkKey, binary.AppendUvarint(nil, m.Count)); moves {
+		confirm.put(storeMovedKey, nil)
+	}
+	if m.storedRev, err = l.apply(ctx, confirm); moves {
+		m.movedRev = m.storedRev
+	}
+	m.Stored, m.Top = m.Count, m.Count
+	return m, err
+}
+
+// AcceptStore makes a wrong store the cluster's, if isWhole says that it has all that the records need. No save is committed meanwhile.
+// It fails with ErrConflict if a role has gone on with another store.
+func (l *Ledger) AcceptStore(ctx context.Context, store blob.Store, isWhole func() (bool, error)) error {
+	m, err := l.CheckMarks(ctx, store)
+	if !errors.Is(err, ErrWrongStore) {
+		return err
+	}
+	doubt := new(change)
+	doubt.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
+	doubt.put(storeMovedKey, binary.AppendUvarint(nil, m.Count+1))
+	if m.movedRev, err = l.apply(ctx, doubt); err != nil {
+		return err
+	}
+	if whole, err := isWhole(); err != nil || !whole {
+		return err
+	}
+	_, err = l.raiseMark(ctx, store, m)
+	return err
+}

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+	"github.com/forkyard/forkyard/internal/store/blob"
+)
+
+// copies returns two stores that both have the cluster's mark.
+func (f *fixture) copies(t *testing.T) (a, b blob.Store) {
+	first, second := t.TempDir(), t.TempDir()
+	a = must(blob.Open(f.ctx, first))
+	must(f.MarkStore(f.ctx, a, must(f.CheckMarks(f.ctx, a))))
+	wantErr(t, "copying", os.CopyFS(second, os.DirFS(first)), nil)
+	return a, must(blob.Open(f.ctx, second))
+}
+
+func (f *fixture) otherProcess(t *testing.T) *Ledger {
+	l := must(OpenStore(f.ctx, f.etcd))
+	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+func (f *fixture) save() error {
+	upload := must(f.OpenUpload(f.ctx, f.a))
+	return f.Commit(f.ctx, Commit{By: f.a, Upload: upload, Put: []Record{&Snapshot{ID: randomName(), Root: rootIn(upload)}}})
+}
+
+type slowPuts struct{ blob.Store }
+
+func (s slowPuts) Put(ctx context.Context, name string, data []byte) error {
+	time.Sleep(20 * time.Second)
+	return s.Store.Put(ctx, name, data)
+}
+
+// OP-1.
+func TestOfTwoCopiesOnlyOneIsProvedHoweverManyStartAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := setUpOn(t, kvtest.New())
+		a, b := f.copies(t)
+		errs := make([]error, 20)
+		var all sync.WaitGroup
+		for i := range errs {
+			l := f.otherProcess(t)
+			all.Go(func() { errs[i] = l.ProveStore(f.ctx, slowPuts{[]blob.Store{a, b}[i%2]}) })
+			time.Sleep(300 * time.Millisecond)
+		}
+		all.Wait()
+		for i, err := range errs {
+			if won := (i%2 == 0) == (errs[0] == nil); won && err != nil || !won && !errors.Is(err, ErrWrongStore) {
+				t.Fatal(errs)
+			}
+		}
+	})
+}
+
+// OP-1.
+func TestNoSaveLandsInAStoreThatTheClusterIsLeaving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := setUpOn(t, kvtest.New())
+		a, b := f.copies(t)
+		janitor := f.otherProcess(t)
+		must(janitor.MarkStore(f.ctx, a, must(janitor.CheckMarks(f.ctx, a))))
+		wantErr(t, "a save after a new janitor's mark", f.save(), ErrStoreUnproved)
+		wantErr(t, "the same store", f.ProveStore(f.ctx, a), nil)
+		must(janitor.MarkStore(f.ctx, a, must(janitor.CheckMarks(f.ctx, a))))
+		wantErr(t, "a save after its next", f.save(), nil)
+
+		wantErr(t, "accepting a copy while a host goes on", f.otherProcess(t).AcceptStore(f.ctx, b, func() (bool, error) {
+			wantErr(t, "a save during the check", f.save(), ErrStoreUnproved)
+			return true, errors.Join(f.ProveStore(f.ctx, a), f.save())
+		}), ErrConflict)
+		wantErr(t, "accepting it", f.otherProcess(t).AcceptStore(f.ctx, b, func() (bool, error) { return true, nil }), nil)
+		wantErr(t, "a save after that", f.save(), ErrStoreUnproved)
+		wantErr(t, "the store that was left", f.ProveStore(f.ctx, a), ErrWrongStore)
+	})
+}

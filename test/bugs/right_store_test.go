@@ -1,0 +1,71 @@
+package bugs
+
+import (
+	"context"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// OP-1. With no janitor, the first host to start marks its own store.
+func TestAHostOnAnEarlierCopyOfTheStoreTakesNoWork(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.startJanitor("old")
+	must(s.run("gc"))(t)
+	s.end("janitor", syscall.SIGTERM)
+	s.copyDir("old", "new")
+
+	s.startHost("moved", "new")
+	check(t, s.importBare(t.Context()))
+	s.startHost("stale", "old")
+	s.awaitProblem("host stale: its store is not the one")
+}
+
+// OP-13.
+func TestOnlyAJanitorChoosesANewClustersStore(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.startHost("early", "mistyped")
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if s.importBare(ctx) == nil {
+		t.Fatal("an import was acknowledged in a store that no janitor has marked")
+	}
+	s.startJanitor("store")
+	s.awaitProblem("host early: its store is not the one")
+}
+
+// OP-6. The store's backup is older than etcd's, and lacks the save of a sandbox that runs in that.
+func TestARestoreOfEtcdAndAnOlderStoreEnds(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSite(t), t.Context()
+	s.startJanitor("store")
+	s.startHost("before", "store")
+	check(t, s.importBare(ctx))
+	intact := s.withState("in both backups")
+	s.end("before", syscall.SIGTERM)
+	s.end("janitor", syscall.SIGTERM)
+	s.copyDir("store", "backup")
+	s.startJanitor("store")
+	s.startHost("before", "store")
+	later := s.withState("only in etcd's")
+	check(t, later.Pause(ctx))
+	check(t, later.Resume(ctx))
+	must(s.run("gc"))(t)
+	s.shutDown()
+
+	s.copyDir("backup", "store")
+	s.boot()
+	s.startJanitor("store")
+	if report, err := s.run("fsck", "--restored"); err == nil || !strings.Contains(report, later.ID) {
+		t.Fatal("fsck has missed the lost save")
+	}
+	must(s.run("rm", later.ID))(t)
+	must(s.run("fsck"))(t)
+	s.startHost("after", "store")
+	intact = s.Sandbox(intact.ID)
+	check(t, intact.Resume(ctx))
+	s.wantState(intact, "in both backups")
+}
