@@ -3,6 +3,7 @@ package sandbox
 import (
 	"archive/tar"
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,6 +73,23 @@ func TestArchives(t *testing.T) {
 			equal(t, b.sh("cat /app/out; printf ' '; "+c.then), c.want)
 		})
 	}
+}
+
+// GD-14 and GD-3.
+func TestAnArchiveCannotExhaustItsHost(t *testing.T) {
+	var negative bytes.Buffer
+	w := tar.NewWriter(&negative)
+	check(t, w.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: "d/", Size: -1 << 47, Format: tar.FormatGNU}))
+	check(t, w.WriteHeader(&tar.Header{Name: "f", Size: 1 << 47, Format: tar.FormatGNU}))
+	b := newYard(t).create(t, nil)
+	unpack := func(archive []byte) error {
+		return b.Files().WriteArchive(t.Context(), &api.WriteArchiveRequest{Path: []byte("/tmp"), Tar: archive})
+	}
+	wantKind(t, unpack(negative.Bytes()), api.Invalid)
+	wantKind(t, unpack(tarOf(t, strings.Repeat("d/", 500_000)+"f")), api.Invalid)
+	deep := strings.Repeat("d/", 200)
+	wantKind(t, unpack(tarOf(t, slices.Repeat([]string{deep + "l->x"}, 1000)...)), api.LimitExceeded)
+	check(t, unpack(tarOf(t, slices.Repeat([]string{deep + "f"}, 1000)...)))
 }
 
 func TestAnArchiveIsUnpackedAsItWasPacked(t *testing.T) {

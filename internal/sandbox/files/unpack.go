@@ -24,6 +24,9 @@ import (
 // coarseTick is how far a file's times may lag behind the wall clock.
 const coarseTick = 10 * time.Millisecond
 
+// maxSteps bounds the parts of all the paths at which one call looks, as no capture can begin during it. The deepest path takes a quarter.
+const maxSteps = 1 << 23
+
 // An unpacker follows links by itself, since it matters whose they are, and has the kernel follow none. So a program
 // that plants one meanwhile can make the call fail, but cannot lead it elsewhere. See journal/copies.md.
 type unpacker struct {
@@ -36,6 +39,7 @@ type unpacker struct {
 	dirs  map[string]string
 	made  map[string]bool
 	links int // followed for the present entry
+	steps int
 }
 
 // errLeavesDisk is for an entry that would be where programs see another file system.
@@ -67,9 +71,10 @@ func (u *unpacker) unpack(ctx context.Context) error {
 			return api.Errorf(api.Invalid, "the archive is not a whole tar: %v", err)
 		}
 		name := path.Clean(h.Name)
-		if room -= h.Size; room < 0 || !filepath.IsLocal(h.Name) {
-			return api.Errorf(api.Invalid, "%.200q is outside the archive, or takes its contents past %d bytes", h.Name, MaxWrite)
+		if err := checkEntry(h, room); err != nil {
+			return err
 		}
+		room -= h.Size
 		if u.links = 0; h.Typeflag == tar.TypeDir {
 			err = u.putDir(name, h)
 		} else {
@@ -85,6 +90,18 @@ func (u *unpacker) unpack(ctx context.Context) error {
 			return errOffDisk(shown)
 		}
 	}
+}
+
+func checkEntry(h *tar.Header, room int64) error {
+	switch {
+	case h.Size < 0 || h.Size > room:
+		return api.Errorf(api.Invalid, "%.200q has the size %d, and all of an archive's contents have from 0 to %d bytes", h.Name, h.Size, MaxWrite)
+	case max(len(h.Name), len(h.Linkname)) >= unix.PathMax:
+		return api.Errorf(api.Invalid, "%.200q has a name or a link of over %d bytes", h.Name, unix.PathMax-1)
+	case !filepath.IsLocal(h.Name):
+		return api.Errorf(api.Invalid, "%.200q is outside the archive", h.Name)
+	}
+	return nil
 }
 
 // follows reports whether a link is trusted. Making one, or moving one, sets its ctime.
@@ -131,6 +148,9 @@ func (u *unpacker) enter(parent, base string, mayReplace bool) (string, error) {
 	name := path.Join(parent, base)
 	if isOffDisk(name) && name != "/dev" {
 		return "", errLeavesDisk
+	}
+	if u.steps += strings.Count(name, "/"); u.steps > maxSteps {
+		return "", api.Errorf(api.LimitExceeded, "the archive has too many very deep paths for one call; use a command to unpack it")
 	}
 	st, target, err := u.root.look(name)
 	switch {
@@ -269,13 +289,16 @@ func (u *unpacker) replacing(dir int, base string, create func() error) error {
 	if !errors.Is(err, unix.EEXIST) {
 		return err
 	}
+	var st unix.Stat_t
+	if unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
+		clear(u.dirs) // some may have been reached through it
+	}
 	if err = unix.Unlinkat(dir, base, 0); errors.Is(err, unix.EISDIR) && u.replacesAll() {
 		err = removeAll(dir, base, 0)
 	}
 	if err != nil && !errors.Is(err, unix.ENOENT) {
 		return err
 	}
-	clear(u.dirs)
 	return create()
 }
 
