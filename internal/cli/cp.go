@@ -26,7 +26,8 @@ func cpCommand() *cobra.Command {
 	return define(&cobra.Command{
 		Use: "cp SOURCE DESTINATION", Short: "Copy files or directories into or out of a sandbox",
 		Long: "Copy a file or a directory into or out of a sandbox, whose side is written ID:PATH.\n" +
-			"As with cp, it goes inside the destination if that is a directory. \"-\" is stdin or stdout.",
+			"As with cp, it goes inside the destination if that is a directory. \"-\" is stdin or stdout.\n" +
+			"A sandbox's link that could lead out of the copy is left out, with a warning.",
 		Example: "  forkyard cp ./repo $box:/task\n  forkyard cp $box:/task/report.xml .",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s *session, args []string) error {
@@ -53,6 +54,9 @@ func cpCommand() *cobra.Command {
 		if c.bar.stop(); err != nil {
 			return err
 		}
+		for _, link := range c.leftOut {
+			s.remark("warning: the link %q is left out, as it could lead out of the copy", link)
+		}
 		return s.print(map[string]string{"from": args[0], "to": args[1]})
 	})
 }
@@ -75,7 +79,8 @@ type copier struct {
 	bytes int
 	jobs  []func(context.Context) error
 	// last sets the times of directories, which putting files in them changes.
-	last []func() error
+	last    []func() error
+	leftOut []string
 }
 
 func (c *copier) run(ctx context.Context) error {
@@ -178,7 +183,7 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 		return err
 	}
 	defer root.Close()
-	if err := c.list(ctx, root, from, name, info, false); err != nil {
+	if err := c.list(ctx, root, from, name, info, 0); err != nil {
 		return err
 	}
 	return c.run(ctx)
@@ -186,10 +191,14 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 
 // list makes the directories and links at and under remote, and queues the files.
 // Beneath the top of the copy it replaces what has the name, which may be a link from an earlier copy.
-func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, info *api.FileInfo, beneath bool) error {
-	perm := fs.FileMode(info.Mode).Perm()
+func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, info *api.FileInfo, depth int) error {
+	perm, beneath := fs.FileMode(info.Mode).Perm(), depth > 0
 	switch info.Mode & syscall.S_IFMT {
 	case syscall.S_IFLNK:
+		if !staysInside(info.ExactLink(), depth-1) {
+			c.leftOut = append(c.leftOut, remote)
+			return nil
+		}
 		_ = root.Remove(local)
 		if err := root.Symlink(info.ExactLink(), local); err != nil {
 			return err
@@ -213,7 +222,7 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 			return keepTime(root, local, info)
 		})
 	case syscall.S_IFDIR:
-		if _, err := root.Stat(local); err == nil && beneath { // a link that leads out is an error
+		if beneath {
 			removeFile(root, local)
 		}
 		if err := root.MkdirAll(local, perm|0o700); err != nil {
@@ -225,12 +234,25 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 			return err
 		}
 		for _, entry := range entries {
-			if err := c.list(ctx, root, path.Join(remote, entry.ExactName()), filepath.Join(local, entry.ExactName()), entry, true); err != nil {
+			if err := c.list(ctx, root, path.Join(remote, entry.ExactName()), filepath.Join(local, entry.ExactName()), entry, depth+1); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// staysInside is for a link that is depth directories beneath the top. One that first goes up, and then only down,
+// cannot be led out by another that does the same.
+func staysInside(target string, depth int) bool {
+	for part := range strings.SplitSeq(target, "/") {
+		if part == ".." {
+			depth--
+		} else if part != "." && part != "" {
+			depth = min(depth, 0)
+		}
+	}
+	return depth >= 0 && !path.IsAbs(target)
 }
 
 // keepTime leaves alone what is somebody else's, such as /tmp or /dev/null.

@@ -15,22 +15,25 @@ echo piped | forkyard cp - "$box:/piped"
 mkdir back
 forkyard cp "$box:/task" back
 forkyard cp "$box:/piped" back/renamed
+is "$(forkyard exec "$box" -- readlink /task/absolute)" /etc/passwd
+rm tree/absolute
 diff -r --no-dereference tree back/task
 test -x back/task/tool
 is "$(cat back/renamed)" piped
 
-# A link that one copy left cannot lead the next one outside.
+# GD-15: no copy makes a link that could lead the next one outside.
 mkdir outside
-forkyard exec "$box" -- "mkdir /trap; ln -s $PWD/outside /trap/door"
-forkyard cp "$box:/trap" back
-forkyard exec "$box" -- 'rm /trap/door; mkdir /trap/door; touch /trap/door/planted'
-fails 1 escapes forkyard cp "$box:/trap" back
-is "$(ls outside)" ""
+forkyard exec "$box" -- "mkdir -p /trap/in; cd /trap; ln -s $PWD/outside door; ln -s ../../outside up; ln -s ./.. in/top; ln -s top/.. in/above"
+forkyard cp "$box:/trap" back 2>said
+is "$(find back/trap -type l) $(grep -c 'is left out' said)" "back/trap/in/top 3"
+forkyard cp "$box:/task/." back/trap/door
 
-# The first copy makes "twice" with a link called "again" in it, and the second goes to twice/again.
-forkyard exec "$box" -- "mkdir /again; ln -s $PWD/outside /again/again; echo x >/again/planted"
-forkyard cp "$box:/again" twice
-fails 1 escapes forkyard cp "$box:/again" twice
+# Nor does it follow one that is there.
+ln -s "$PWD/outside" back/trap/old
+forkyard exec "$box" -- 'mkdir /trap/old; touch /trap/old/planted'
+fails 1 escapes forkyard cp "$box:/trap/old" back/trap
+forkyard cp "$box:/trap" back
+test -f back/trap/old/planted
 is "$(ls outside)" ""
 
 # What has a file's name is replaced, in both directions, and not written through.
