@@ -323,6 +323,9 @@ func (t *Table) endLocked(c *command) {
 	if c.Failure == nil && c.Exit.OomKills > 0 && c.Exit.Code == killedCode {
 		c.Failure = &api.Failure{Kind: api.OutOfMemory, Message: "a process was killed, as the sandbox passed its memory limit"}
 	}
+	if c.Failure == nil {
+		c.Failure = c.shellFailure()
+	}
 	c.Exit.Hint = t.hintForLocked(c)
 	if c.Exit.OutputCut = c.filtered && (!c.outputs[0].spent() || !c.outputs[1].spent()); c.Exit.OutputCut {
 		c.Exit.Hint = "Its output may be cut short: a process that it left running was still passing that on."

@@ -38,6 +38,11 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 		// A command that runs for long can outlast its key.
 		c := t.find(id)
 		if c == nil || !c.Keyed {
+			done, err := t.awaitShell(ctx, id, req)
+			if err != nil {
+				return err
+			}
+			defer done()
 			if err := t.CatchUp(ctx); err != nil {
 				return err
 			}

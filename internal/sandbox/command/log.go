@@ -167,7 +167,7 @@ var downloadFailures = []string{
 
 // hintForLocked explains a failure that a limit of the sandbox's may have caused.
 func (t *Table) hintForLocked(c *command) string {
-	if c.Exit.Code != 0 && t.forks.refused > c.refusedForks && !c.Exit.Stalled.GetInterrupted() {
+	if t.forks.refused > c.refusedForks && !c.Exit.Stalled.GetInterrupted() {
 		return fmt.Sprintf("The sandbox has reached its limit of %d processes and threads. Raise it with `--processes`, or `processes=` in Python.", t.Limits.Processes)
 	}
 	return t.hintFor(c.CommandState)

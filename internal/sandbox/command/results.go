@@ -35,6 +35,26 @@ func (c *command) keptBytes() (size uint64) {
 	return size
 }
 
+// keepFailedStart lets Attach say why a command could not be run. The result is not keyed, so a repeat tries again.
+func (t *Table) keepFailedStart(id string, err error) {
+	if api.KindOf(err) != api.Invalid {
+		return
+	}
+	const cannotRun = 126 // as a shell has it
+	c := t.newCommand(&CommandState{
+		Info: &api.CommandInfo{Command: id}, Exit: &api.Exit{Code: cannotRun}, EndedNs: t.now(), ToldNs: t.now(),
+		Failure: &api.Failure{Kind: api.Invalid, Message: shorten(api.FailureOf(err).Message)},
+		Stdout:  &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Closing: true},
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// It must not hide a command that an ancestor started with the same key.
+	if !slices.ContainsFunc(t.list, func(other *command) bool { return other.Info.Command == id && other.Info.Pid != 0 }) {
+		t.list = append(t.list, c)
+		t.tidyLocked()
+	}
+}
+
 // tidyLocked forgets old results, and looks again when fresh ones will have gone stale.
 func (t *Table) tidyLocked() {
 	host, now := t.host, t.now()
@@ -94,7 +114,7 @@ func (t *Table) ListEnded() (ended []*api.CommandInfo) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range slices.Backward(t.list) {
-		if c.Exit != nil && len(ended) < keptResults {
+		if c.Exit != nil && c.Info.Pid != 0 && len(ended) < keptResults {
 			ended = append(ended, c.Info) // it no longer changes
 		}
 	}

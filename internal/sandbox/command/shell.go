@@ -1,10 +1,12 @@
 package command
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/forkyard/forkyard/api"
@@ -15,8 +17,24 @@ import (
 // So each of its commands is an ordinary one, with a key, a deadline and a place in the log. See journal/trainer-sdk.md.
 
 // bashOwn matches the variables that bash sets by itself.
-const bashOwn = `BASH|BASHOPTS|BASHPID|BASH_[A-D]*|BASH_EX*|BASH_[F-Z]*|COMP_WORDBREAKS|DIRSTACK|EPOCHREALTIME|EPOCHSECONDS|EUID|FUNCNAME|GROUPS|` +
-	`HISTCMD|LINENO|PIPESTATUS|PPID|RANDOM|SECONDS|SHELLOPTS|SHLVL|SRANDOM|UID|PWD|_|__forkyard_*`
+const bashOwn = `BASH|BASHOPTS|BASHPID|BASH_ALIASES|BASH_ARG[CV]|BASH_ARGV0|BASH_CMDS|BASH_COMMAND|BASH_EXECUTION_STRING|BASH_LINENO|` +
+	`BASH_MONOSECONDS|BASH_REMATCH|BASH_SOURCE|BASH_SUBSHELL|BASH_TRAPSIG|BASH_VERSINFO|BASH_VERSION|COMP_WORDBREAKS|DIRSTACK|EPOCHREALTIME|` +
+	`EPOCHSECONDS|EUID|FUNCNAME|GROUPS|HISTCMD|LINENO|PIPESTATUS|PPID|RANDOM|SECONDS|SHELLOPTS|SHLVL|SRANDOM|UID|PWD|_|__forkyard_*`
+
+// A shell that cannot go on as it was exits with refusalCode, after a line that begins with refusal.
+const (
+	refusal     = "the shell cannot go on as it was: "
+	refusalCode = 125
+)
+
+// shellFailure makes that an error, so that it is not taken for the script's result.
+func (c *command) shellFailure() *api.Failure {
+	_, why, refused := strings.Cut(string(c.Stderr.tail(failedLogTail)), refusal)
+	if !refused || c.Exit.Code != refusalCode {
+		return nil
+	}
+	return &api.Failure{Kind: api.Invalid, Message: refusal + strings.ToValidUTF8(strings.TrimSpace(why), "")}
+}
 
 // bashNames expands to the names of all variables, with no subshell.
 var bashNames = func() (all string) {
@@ -26,17 +44,62 @@ var bashNames = func() (all string) {
 	return all
 }()
 
-// These define __forkyard_state, which prints the state. Each is one line, so that the script's keep their numbers.
+// The parts of bash's __forkyard_state. They start no process unless a function has a here-document, and use $1 in place of a pipe.
 var (
-	bashState = `shopt -s expand_aliases; __forkyard_given=(` + bashNames + `); __forkyard_state() { ` +
-		`local __forkyard_name __forkyard_all=(); unset -f __forkyard_state __forkyard_save; ` +
-		`printf 'builtin cd -- %q\n' "$PWD"; echo shopt -s extglob; declare -f; shopt -p extglob; ` +
-		`for __forkyard_name in "${__forkyard_given[@]}"; do [[ -v $__forkyard_name ]] || echo "unset -v $__forkyard_name"; done; ` +
-		`for __forkyard_name in` + bashNames + `; do case $__forkyard_name in ` + bashOwn + `) ;; *) __forkyard_all+=("$__forkyard_name");; esac; done; ` +
-		`declare -p "${__forkyard_all[@]}"; shopt -ps; alias -p; umask -p; shopt -pos; }`
-	posixState = `__forkyard_state() { set | sed "/^\(PPID\|OPTIND\|LINENO\|RANDOM\|_\|__forkyard_[a-z]*\)='[^']*'\$/d"; export -p; alias | sed 's/^[^ =]*=/alias &/'; ` +
+	// bashNames leaves out the variables that have only attributes.
+	bashListVariables = `command declare -p >|"$1"; while IFS=' ' command read -r _ _ __forkyard_name; do ` +
+		`[[ $__forkyard_name == *[!A-Za-z0-9_]* ]] || __forkyard_bare+=("$__forkyard_name"); done <"$1"; ` +
+		`for __forkyard_name in` + bashNames + ` "${__forkyard_bare[@]}"; do ` +
+		`case $__forkyard_name in ` + bashOwn + `) ;; *) __forkyard_all+=("$__forkyard_name");; esac; done; `
+	bashVariables = `for __forkyard_name in OLDPWD "${__forkyard_given[@]}"; do ` +
+		`case $__forkyard_name in ` + bashOwn + `) ;; *) command echo "command unset -v $__forkyard_name";; esac; done; ` +
+		`command declare -p "${__forkyard_all[@]}"; `
+	bashDirectories = `command printf 'builtin cd -- %q\n' "$PWD"; for ((__forkyard_i = ${#DIRSTACK[@]} - 1; __forkyard_i > 0; __forkyard_i--)); do ` +
+		`command printf 'builtin pushd -n -- %q >/dev/null\n' "${DIRSTACK[__forkyard_i]}"; done; `
+	// bash 5.2 prints some here-documents in the wrong place. Such a function reads back as another, and gives way to one that says so.
+	bashFunctions = `command declare -f >|"$1"; command read -rd '' __forkyard_text <"$1"; [[ $__forkyard_text != *'<<'* ]] || { ` +
+		`command declare -F >|"$1"; command mapfile -t __forkyard_bare <"$1"; for __forkyard_name in "${__forkyard_bare[@]##* }"; do ` +
+		`command declare -f -- "$__forkyard_name" >|"$1"; command read -rd '' __forkyard_text <"$1"; ` +
+		`[[ $__forkyard_text != *[!\<]'<<'[!\<]* ]] || ( command shopt -s extglob; command shopt -u expand_aliases; command set -f; ` +
+		`command eval "__forkyard_copy ${__forkyard_text#*"$__forkyard_name"}" && IFS=$' \t\n;' && ` +
+		`[[ $(command printf %s ${__forkyard_text#*"$__forkyard_name"}) == ` +
+		`"$(__forkyard_text=$(command declare -f __forkyard_copy); command printf %s ${__forkyard_text#__forkyard_copy})" ]] ) || ` +
+		`command eval "function $__forkyard_name { command echo '` + refusal +
+		`bash cannot save the here-document of '\"\$FUNCNAME\"'; define it in the script that calls it' >&2; exit ` + strconv.Itoa(refusalCode) + `; }"; ` +
+		`done; }; command echo shopt -s extglob; command declare -f; `
+	bashOptions = `command echo "command shopt -u extglob ${__forkyard_shopts//:/ }; command shopt -s ${__forkyard_on//:/ } >/dev/null"; ` +
+		`command alias -p; command umask -p; command echo "command shopt -uo ${__forkyard_options//:/ }"; command shopt -pos; `
+)
+
+// These define __forkyard_state, which prints the state, and __forkyard_enter, which may set __forkyard_lost to a directory that it cannot enter.
+// Each is one line, so that the script's keep their numbers.
+var (
+	bashState = `shopt -s expand_aliases; __forkyard_set=declare __forkyard_shopts=$BASHOPTS __forkyard_options=$SHELLOPTS __forkyard_given=(` + bashNames + `); ` +
+		`__forkyard_enter() { read -r __forkyard_lost <"$1"; ! eval "$__forkyard_lost" || __forkyard_lost=; __forkyard_lost=${__forkyard_lost#*-- }; }; ` +
+		`__forkyard_state() { local __forkyard_on=$BASHOPTS __forkyard_all=(__forkyard_none) __forkyard_bare=(_); ` +
+		`command unset -f __forkyard_state __forkyard_save __forkyard_enter; command shopt -u nocasematch; ` +
+		bashListVariables + bashDirectories + bashFunctions + bashVariables + bashOptions + `}`
+	posixState = `__forkyard_set=export; __forkyard_enter() { :; }; ` +
+		`__forkyard_state() { set | sed "/^\(PPID\|OPTIND\|LINENO\|RANDOM\|_\|__forkyard_[a-z]*\)='[^']*'\$/d"; export -p; alias | sed 's/^[^ =]*=/alias &/'; ` +
 		`echo '__forkyard_old=${OLDPWD-}; cd "$PWD"; OLDPWD=$__forkyard_old'; printf 'umask '; umask; }`
 )
+
+// followRename finds the new name of a directory that has been moved while the script was in it.
+const followRename = `[ . -ef "${PWD-}" ] || { __forkyard_was=${PWD-} __forkyard_old=${OLDPWD-}; command cd -P /proc/self/cwd; ` +
+	`case ${PWD:-/proc/} in /proc/*) PWD=$__forkyard_was;; esac; OLDPWD=$__forkyard_old; unset __forkyard_was __forkyard_old; }; `
+
+var leavesAtOnce = regexp.MustCompile(`^\s*cd[ \t]+(/[\w./-]*)[ \t]*($|[;\n]|&&)`)
+
+// checkDirectory refuses one script if the shell's directory is gone, unless that begins by going to another.
+func checkDirectory(script string) string {
+	excuse := ""
+	if match := leavesAtOnce.FindStringSubmatch(script); match != nil {
+		excuse = "command cd " + match[1] + " || "
+	}
+	return `{ [ . -ef "$PWD" ] || { __forkyard_lost=$PWD; command cd .; }; [ -z "${__forkyard_lost-}" ] || ` + excuse + `! :; } 2>/dev/null || ` +
+		`{ command printf '` + refusal + `its directory, %.300s, is gone or closed to it. The script was not run, and the next starts in %.300s\n' ` +
+		`"$__forkyard_lost" "$PWD" >&2; exit ` + strconv.Itoa(refusalCode) + `; }; `
+}
 
 func quote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
@@ -50,24 +113,56 @@ func followSpec(spec, own map[string]string) (note, check string) {
 		if _, isOwn := own[name]; !isOwn && variableName.MatchString(name) {
 			note += fmt.Sprintf(`__forkyard_0%[1]s=${%[1]s-}; `, name)
 			check += fmt.Sprintf(`[ "${%[1]s+=}${%[1]s-}" != "=$__forkyard_0%[1]s" ] || `+
-				`__forkyard_rest="$__forkyard_rest"'command export %[1]s="${__forkyard_0%[1]s-$%[1]s}" || :;'; unset __forkyard_0%[1]s; `, name)
+				`__forkyard_rest="$__forkyard_rest"'command "${__forkyard_set-export}" %[1]s="${__forkyard_0%[1]s-$%[1]s}" || :;'; unset __forkyard_0%[1]s; `, name)
 		}
 	}
 	return note, check
 }
 
-// inShell returns a script that runs the request's in its shell. If that is killed, or its state cannot be saved, the last one stays:
-// there are two files, and a third of one byte that says which is whole.
+// shellFiles returns a shell's. Two take turns to hold its state, the first has one byte that says which is whole,
+// and the last has the process id of the latest script to begin.
+func shellFiles(name string, uid uint32) []string {
+	file := fmt.Sprintf("%s/.shell-%d-%x", devices.MemoryDir, uid, hashKey(name))
+	return []string{file, file + "-0", file + "-1", file + "-scratch", file + "-latest"}
+}
+
+// inShell returns a script that runs the request's in its shell. If that is killed, or its state cannot be saved, the last one stays.
 func inShell(req *api.ExecRequest, uid uint32, specEnv map[string]string) string {
-	file := fmt.Sprintf("%s/.shell-%d-%x", devices.MemoryDir, uid, hashKey(req.Shell))
+	const unsaved = ` 2>/dev/null || command echo "forkyard: the shell has not kept what this script changed, as it has no room, or another has begun since" >&2`
 	oneLine := strings.ReplaceAll(quote(req.Script), "\n", `'"$__forkyard_nl"'`)
 	note, check := followSpec(specEnv, req.Env)
 	return fmt.Sprintf(`__forkyard_nl=${IFS#??}; if [ -n "${BASH_VERSION-}" ]; then eval %[1]s; else eval %[2]s; fi; %[5]s`+
-		`__forkyard_save() { __forkyard_saved=1; trap '' XFSZ; %[6]s`+
-		`{ __forkyard_state; echo "$__forkyard_rest"; } >|"%[3]s-$((!__forkyard_at))" && printf "$((!__forkyard_at))" 1<>%[3]s || :; }; `+
-		`__forkyard_at=0; trap '{ [ -n "${__forkyard_saved-}" ] || __forkyard_save; } 2>/dev/null' EXIT; `+
-		`{ [ ! -s %[3]s ] || { read __forkyard_at <%[3]s; command . %[3]s-$__forkyard_at; }; } 2>/dev/null; `+
+		`__forkyard_save() { __forkyard_saved=1; trap '' XFSZ; unset __forkyard_lost; %[6]s`+followRename+
+		`IFS= command read __forkyard_latest <%[3]s-latest; [ "$__forkyard_latest" = "$$" ] && `+
+		`{ __forkyard_state %[3]s-scratch; command echo "$__forkyard_rest"; } >|"%[3]s-$((!__forkyard_at))" && command printf "$((!__forkyard_at))" 1<>%[3]s; }; `+
+		`__forkyard_at=0; trap '{ [ -n "${__forkyard_saved-}" ] || __forkyard_save; }`+unsaved+`' EXIT; `+
+		`{ echo $$ 1<>%[3]s-latest; [ ! -s %[3]s ] || `+
+		`{ read __forkyard_at <%[3]s; __forkyard_enter %[3]s-$__forkyard_at; command . %[3]s-$__forkyard_at; }; } 2>/dev/null; %[7]s`+
 		// The script may set a trap of its own.
-		`eval %[4]s; { __forkyard_code=$?; __forkyard_save; exit "$__forkyard_code"; } 2>/dev/null`,
-		quote(bashState), quote(posixState), file, oneLine, note, check)
+		`eval %[4]s; { __forkyard_code=$?; __forkyard_save; }`+unsaved+`; { exit "$__forkyard_code"; } 2>/dev/null`,
+		quote(bashState), quote(posixState), shellFiles(req.Shell, uid)[0], oneLine, note, check, checkDirectory(req.Script))
+}
+
+// awaitShell has a shell's callers take turns. A script whose caller has gone holds nobody up, and saves nothing once another has begun.
+func (t *Table) awaitShell(ctx context.Context, id string, req *api.ExecRequest) (done func(), err error) {
+	if req.Shell == "" {
+		return func() {}, nil
+	}
+	hash := hashKey(fmt.Sprintf("shell %q %q", req.Shell, req.User))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.claimed[hash] {
+		if slices.Contains(t.keys, hashKey(execKey(id))) { // the turn may be that of its own first try
+			return func() {}, nil
+		} else if err := t.awaitProgramLocked(ctx); err != nil {
+			return nil, err
+		}
+	}
+	t.claimed[hash] = true
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.claimed, hash)
+		t.notifyLocked()
+	}, nil
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/devices"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/hostend"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -29,6 +30,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 			err = cmp.Or(t.Sandbox.CheckDisk(), err)
 		}
 		t.logFailedStart(entry, err)
+		t.keepFailedStart(id, err)
 	}()
 	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep)); err != nil {
 		return err
@@ -41,6 +43,11 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	if req.RemoveIpc {
 		if err := r.Jail.RemoveIPC(); err != nil {
 			return err
+		}
+	}
+	if req.Shell != "" {
+		if err := r.Jail.MakePrivate(t.Life, program.UID, program.GID, shellFiles(req.Shell, program.UID)...); err != nil {
+			return t.spawnError(r, "a shell", program.Dir, err)
 		}
 	}
 	shown := req.Argv
@@ -114,6 +121,8 @@ func (t *Table) spawnError(r *Run, name, dir string, err error) error {
 	case errors.Is(err, jail.ErrGone):
 		t.Sandbox.EndWithInit()
 		return err
+	case errors.Is(err, jail.ErrNotPrivate):
+		return api.Errorf(api.Invalid, "cannot run %s: %v", name, err)
 	case !errors.As(err, &failed):
 		return err
 	case failed.Errno == unix.ENOMEM && r.Limiter.OOM.AtOwnLimit():
@@ -123,6 +132,8 @@ func (t *Table) spawnError(r *Run, name, dir string, err error) error {
 		return api.Errorf(api.LimitExceeded, "the sandbox has as many processes as it may")
 	case slices.Contains([]unix.Errno{unix.EIO, unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE}, failed.Errno):
 		return api.Errorf(api.Unavailable, "cannot run %s, as its host could not read a file: %v", name, failed.Errno)
+	case failed.What == jail.StepMakeFile && failed.Errno != unix.ENOMEM:
+		return api.Errorf(api.Invalid, "cannot run %s, as its state has no place in %s: %v", name, devices.MemoryDir, failed.Errno)
 	case failed.What == jail.StepChdir:
 		return api.Errorf(api.Invalid, "cannot work in %s: %v", dir, failed.Errno)
 	case failed.What == jail.StepExec && failed.Errno != unix.ENOMEM, failed.Errno == unix.E2BIG:

@@ -3,7 +3,7 @@ import pickle
 
 import pytest
 
-from forkyard import Client, CommandTimeout
+from forkyard import Client, CommandTimeout, Invalid
 
 
 async def said(shell, script):
@@ -43,7 +43,7 @@ async def test_odd_states_lose_nothing(box):
     shell = box.shell()
     await said(shell, "shopt -s extglob\nf() { case a in @(b)|a) echo f; esac; }; shopt -u extglob; a-b() { :; }; A=1")
     await said(shell, "set -o posix")
-    await said(shell, "ulimit -f 0; A=2")
+    assert "has not kept" in (await shell.run("ulimit -f 0; A=2")).stderr
     assert await said(shell, "f; echo $A; shopt -q extglob || echo off") == "f\n1\noff\n"
 
 
@@ -79,3 +79,63 @@ def test_without_await(labels):
     with Client() as yard, yard.create(labels=labels) as box:
         box.shell().run("cd /tmp")
         assert pickle.loads(pickle.dumps(box.shell())).run("pwd").stdout == "/tmp\n"
+
+
+async def test_bash_keeps_attributes_and_options(yard, labels):
+    """SD-7."""
+    box = await yard.create(labels=labels, env={"GIVEN": "1"})
+    for first, then, want in [
+        ("cd /tmp; pushd /usr; pushd /etc", "dirs", "/etc /usr /tmp"),
+        ("declare -A m; declare -i n; export T", "m[a]=1 m[b]=2 n=1+2 T=5; echo ${m[a]} $n `printenv T`", "1 3 5"),
+        ("export -n HOME GIVEN", "printenv HOME GIVEN; echo $HOME $GIVEN", "/root 1"),
+        ("set +B -e; shopt -u sourcepath", "shopt -q sourcepath || echo {a,b} $-", "{a,b} ehc"),
+        ("shopt -s nocasematch; uid=5 BASH_LIB=6", "[[ a = A ]] && echo $uid $BASH_LIB", "5 6"),
+        ("echo() { :; }; printf() { :; }; cd /tmp", "pwd", "/tmp"),
+        ("f() { cat <<E | tr a b\na $1\nE\n}; set -a", "f *-none", "b *-none"),
+    ]:
+        await said(box.shell(first), first)
+        await said(box.shell(first), ":")
+        assert (await box.shell(first).run(then)).stdout == want + "\n", first
+    await said(box.shell(), "f() { if ! cat <<E\ntext\nE\nthen echo a; echo b; fi; echo c; }")
+    with pytest.raises(Invalid, match="cannot save the here-document of f"):
+        await box.shell().run("f")
+
+
+@pytest.mark.parametrize("bash", [True, False])
+async def test_no_script_runs_in_another_directory(box, bash):
+    """SD-7."""
+    if not bash:
+        await box.exec("rm /usr/bin/bash")
+    shell = box.shell()
+    await said(shell, "A=1; mkdir -p /a/src; cd /a/src; mv /a /b")
+    assert await said(shell, "pwd; rm -r /b") == "/b/src\n"
+    for _ in range(2):
+        with pytest.raises(Invalid, match="/b/src, is gone .* the next starts in /$"):
+            await shell.run("touch ran", key="once")
+    assert await said(shell, "echo ran* $A $PWD; mkdir /c; cd /c; rmdir /c") == "ran* 1 /\n"
+    assert await said(shell, "cd /etc && pwd") == "/etc\n"
+
+
+async def test_another_user_can_neither_plant_nor_read_a_state(box):
+    """GD-8."""
+    agent = box.shell(user="nobody")
+    await said(agent, "true")
+    plant = 'cd /dev/.shm; set -- .shell-*; f=${1/65534/0}; printf 0 >$f; echo "echo planted" >$f-0; mkdir -p $f-1/d'
+    await said(agent, plant)
+    assert await said(box.shell(env={"TOKEN": "hunter2"}), "A=1") == ""
+    await box.exec("cd /dev/.shm; rm .shell-0-*-[sl]*; chmod 644 .shell-0-*")  # as afa1f0ce left them
+    assert await said(box.shell(), "echo $A") == "1\n"
+    assert (await agent.run("grep -rs 'hunter[2]' .")).stdout == ""
+
+
+async def test_scripts_take_turns_and_an_abandoned_one_undoes_nothing(box):
+    """SD-6."""
+    await asyncio.gather(*(box.shell().run("sleep 0.1; A=$((A + 1))") for _ in range(4)))
+    script = "touch /began; until [ -e /go ]; do sleep 0.05; done"
+    abandoned = asyncio.ensure_future(box.shell().run(script, key="left"))
+    await box.exec("until [ -e /began ]; do sleep 0.05; done")
+    abandoned.cancel()
+    await said(box.shell(), "cd /usr")
+    await box.write("/go", "")
+    assert "has not kept" in (await box.command("left").wait()).stderr
+    assert await said(box.shell(), "echo $PWD $A") == "/usr 4\n"
