@@ -28,7 +28,7 @@ A host of level 1 has neither call. `upload` is then `Incompatible`. A build fal
 3. **Follow those whose `ctime` is from before the sandbox, or its ancestor, was started from an image.** Chosen. No call sets a `ctime`, moving a link changes it, and snapshots keep it. Every link in a chain is judged.
 
 Beneath the destination any other link is replaced, as by `docker cp`. On the way to it one is refused, since a trainer may have made it on purpose. A save that an older build has written has no such time, and all that it holds is trusted.
-The Harbor provider follows every link outside `/tests`, as before: an agent that could make an upload fail would escape its score.
+Docker's layer, and the Harbor provider outside `/tests`, follow every link on the way to the destination: an agent that could make an upload fail would escape its score.
 
 ## Times
 An [earlier fix](bugs/artifacts-lose-their-times.md) gave four new wrong rewards. Three go with the design: directories have their times, no command line has the names, and no program of the sandbox runs.

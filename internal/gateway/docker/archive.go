@@ -21,19 +21,31 @@ import (
 // maxLinks is as in Linux.
 const maxLinks = 40
 
-// followLinks returns the path and the description of what the links at a path lead to.
-func followLinks(r *http.Request, c *container, at string) (string, *api.FileInfo, error) {
-	for range maxLinks {
-		info, err := c.Stat(r.Context(), at)
-		if err != nil || info.Mode&unix.S_IFMT != unix.S_IFLNK {
-			return at, info, err
+// followLinks returns the path, with no link in it, that one leads to. If that does not exist, it returns it with the error.
+func followLinks(r *http.Request, c *container, at string) (string, error) {
+	done, rest := "/", strings.Split(at, "/")
+	for links := 0; len(rest) > 0; {
+		next := path.Join(done, rest[0])
+		if rest = rest[1:]; len(next) <= len(done) {
+			done = next
+			continue
 		}
-		dir, _ := path.Split(at)
-		if at = linkOf(info); !path.IsAbs(at) {
-			at = dir + at // not cleaned, as ".." may follow a link
+		info, err := c.Stat(r.Context(), next)
+		if err != nil {
+			return path.Join(next, path.Join(rest...)), err
+		} else if info.Mode&unix.S_IFMT != unix.S_IFLNK {
+			done = next
+			continue
 		}
+		if links++; links > maxLinks {
+			return "", api.Errorf(api.Invalid, "%s: too many levels of symbolic links", at)
+		}
+		if path.IsAbs(linkOf(info)) {
+			done = "/"
+		}
+		rest = append(strings.Split(linkOf(info), "/"), rest...)
 	}
-	return "", nil, api.Errorf(api.Invalid, "%s: too many levels of symbolic links", at)
+	return done, nil
 }
 
 func linkOf(info *api.FileInfo) string { return cmp.Or(string(info.RawLink), info.Link) }
@@ -50,7 +62,7 @@ func getArchive(w http.ResponseWriter, r *http.Request, c *container) error {
 	target := ""
 	if info.Mode&unix.S_IFMT == unix.S_IFLNK {
 		self.Typeflag, self.Linkname = tar.TypeSymlink, linkOf(info)
-		if target, _, err = followLinks(r, c, given); err != nil && api.KindOf(err) != api.NotFound {
+		if target, err = followLinks(r, c, given); err != nil && api.KindOf(err) != api.NotFound {
 			return err
 		}
 	}
@@ -113,7 +125,12 @@ func eachEntry(packed io.Reader, add client.AddFunc) error {
 }
 
 func putArchive(w http.ResponseWriter, r *http.Request, c *container) error {
-	dir, info, err := followLinks(r, c, "/"+strings.Trim(r.URL.Query().Get("path"), "/"))
+	// Docker follows every link in the path that it is given. Beneath that, the host follows only the image's.
+	dir, err := followLinks(r, c, r.URL.Query().Get("path"))
+	if err != nil {
+		return err
+	}
+	info, err := c.Stat(r.Context(), dir)
 	if err != nil {
 		return err
 	} else if info.Mode&unix.S_IFMT != unix.S_IFDIR {
@@ -125,12 +142,17 @@ func putArchive(w http.ResponseWriter, r *http.Request, c *container) error {
 	}
 	defer plain.Close()
 	beneath := func(name string) string { return cmp.Or(path.Clean("/" + name)[1:], ".") }
-	to := client.Place{Path: dir, User: "0", KeepOwners: true, Links: api.WriteArchiveRequest_FOLLOW}
+	to := client.Place{Path: dir, User: "0", KeepOwners: true}
+	keepsKinds := isOn(r, "noOverwriteDirNonDir")
 	err = c.WriteArchive(r.Context(), to, func(add client.AddFunc) error {
 		return eachEntry(plain, func(h *tar.Header, content io.Reader) error {
 			switch h.Name = beneath(h.Name); {
 			case h.Name == ".": // Docker leaves the directory itself as it is
 				return nil
+			case h.Typeflag == tar.TypeDir && keepsKinds: // the host always refuses the reverse
+				if err := refuseNonDirectory(r, c, path.Join(dir, h.Name)); err != nil {
+					return err
+				}
 			case h.Typeflag == tar.TypeLink:
 				h.Linkname = beneath(h.Linkname)
 			case h.Typeflag == tar.TypeGNUSparse:
@@ -143,4 +165,14 @@ func putArchive(w http.ResponseWriter, r *http.Request, c *container) error {
 		return err
 	}
 	return reply(w, http.StatusOK, nil)
+}
+
+func refuseNonDirectory(r *http.Request, c *container, at string) error {
+	info, err := c.Stat(r.Context(), at)
+	if api.KindOf(err) == api.NotFound {
+		return nil
+	} else if err == nil && info.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return api.Errorf(api.Invalid, "cannot overwrite non-directory %q with a directory", at)
+	}
+	return err
 }

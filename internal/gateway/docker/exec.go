@@ -7,8 +7,9 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -92,7 +93,7 @@ func (h *Handler) createExec(w http.ResponseWriter, r *http.Request, c *containe
 	if err != nil {
 		return err
 	}
-	key, outputs := client.NewKey(), ""
+	key, outputs := strconv.FormatInt(time.Now().Unix(), 36)+"-"+client.NewKey(), ""
 	if req.AttachStdout {
 		outputs += "o"
 	}
@@ -151,9 +152,11 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 		return reply(w, http.StatusOK, nil)
 	}
 
-	s, err := hijack(w, r, start.Tty)
-	if err != nil {
-		return err
+	// The answer begins only once the host knows of the command, as the client may inspect it at once.
+	s := &stream{}
+	open := sync.OnceValue(func() error { return s.hijack(w, r, start.Tty) })
+	if r.ProtoMajor != 1 {
+		return errNoHijack
 	}
 	ctx := context.WithoutCancel(r.Context()) // the end of the client's input would cancel it
 	out := output(s, start.Tty, strings.Contains(e.outputs, "o"), strings.Contains(e.outputs, "e"))
@@ -162,23 +165,36 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 		if req.KeepStdin {
 			input = e.inputOf(ctx, e.key, req.Pty == nil)
 		}
-		go s.feed(input)
+		if open() == nil {
+			go s.feed(input)
+		}
 	}
 	res, err := e.Exec(ctx, req, out)
 	ended := e.endOf(res, err)
-	if res.Command == "" && api.KindOf(err) == api.Invalid { // it could not be run, which Docker reports as a shell does
-		message := api.FailureOf(err).Message
-		if ended = (end{code: 126}); strings.HasSuffix(message, unix.ENOENT.Error()) {
-			ended.code = 127
-		}
+	if res.Command == "" && ended.fault != nil {
+		return ended.fault
+	} else if err := open(); err != nil {
+		return err
+	}
+	if res.Command == "" {
 		go s.feed(nil)
-		_, _ = io.WriteString(out.Stdout, message+"\n")
+		_, _ = io.WriteString(out.Stdout, api.FailureOf(err).Message+"\n")
 	}
 	if h.ends.Set(e.key, ended); ended.fault != nil && !s.broken && isDockerPy(r) {
 		h.ends.Set(e.ID, ended)
 	}
 	s.finish(ended.fault)
 	return nil
+}
+
+// keyLife is how long a host knows of a command, at least.
+const keyLife = 10 * time.Minute
+
+// hasYetToStart is for an exec of which its host knows nothing. The CLI asks only after a start, and reads null as 0.
+func (e execution) hasYetToStart(r *http.Request) bool {
+	stamp, _, _ := strings.Cut(e.key, "-")
+	created, err := strconv.ParseInt(stamp, 36, 64)
+	return err == nil && time.Since(time.Unix(created, 0)) < keyLife && !strings.HasPrefix(r.UserAgent(), "Docker-Client")
 }
 
 func (h *Handler) inspectExec(w http.ResponseWriter, r *http.Request, e execution) error {
@@ -191,10 +207,10 @@ func (h *Handler) inspectExec(w http.ResponseWriter, r *http.Request, e executio
 		}
 		if running != nil {
 			answer["Running"], answer["Pid"] = true, running.Pid
-		} else {
-			ended = e.await(r.Context(), e.key)
+			return reply(w, http.StatusOK, answer)
 		}
-		if running != nil || api.KindOf(ended.fault) == api.NotFound { // it has yet to start
+		ended = e.await(r.Context(), e.key)
+		if api.KindOf(ended.fault) == api.NotFound && e.hasYetToStart(r) {
 			return reply(w, http.StatusOK, answer)
 		}
 	}

@@ -106,8 +106,8 @@ func (h *Handler) attach(w http.ResponseWriter, r *http.Request, c *container) e
 	if err != nil {
 		return err
 	}
-	s, err := hijack(w, r, c.Tty)
-	if err != nil {
+	s := &stream{}
+	if err := s.hijack(w, r, c.Tty); err != nil {
 		return err
 	}
 	past := isOn(r, "logs") || main == nil

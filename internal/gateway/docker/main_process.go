@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -143,6 +144,12 @@ type end struct {
 }
 
 func (c *container) endOf(res *client.Result, err error) end {
+	if api.KindOf(err) == api.Invalid { // it could not be run, which Docker reports as a shell does
+		if strings.HasSuffix(api.FailureOf(err).Message, unix.ENOENT.Error()) {
+			return end{code: 127}
+		}
+		return end{code: 126}
+	}
 	// Docker has no limit unless one is asked for, so only then is a kill at ours the program's own doing.
 	if res.Exit != nil && (err == nil || api.KindOf(err) == api.OutOfMemory && c.Memory > 0) {
 		if res.Exit.OomKills > 0 && c.Memory <= 0 {

@@ -69,12 +69,14 @@ const lastWords = time.Minute
 
 func isDockerPy(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "docker-sdk-python") }
 
-func hijack(w http.ResponseWriter, r *http.Request, tty bool) (*stream, error) {
+var errNoHijack = unsupported("this call in HTTP/2")
+
+func (s *stream) hijack(w http.ResponseWriter, r *http.Request, tty bool) error {
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
-		return nil, unsupported("this call in HTTP/2")
+		return errNoHijack
 	}
-	s := &stream{
+	*s = stream{
 		conn: conn, socket: wire.Socket(conn), input: buffered, tty: tty, drained: make(chan struct{}),
 		needsMark: r.TLS == nil && isDockerPy(r),
 	}
@@ -88,11 +90,13 @@ func hijack(w http.ResponseWriter, r *http.Request, tty bool) (*stream, error) {
 	}
 	// If this fails, so does the next write.
 	_, _ = io.WriteString(conn, "HTTP/1.1 "+status+"\r\nContent-Type: application/vnd.docker."+kind+"-stream\r\n\r\n")
-	return s, nil
+	return nil
 }
 
 func (s *stream) Write(p []byte) (n int, err error) {
-	if s.needsMark {
+	if s.conn == nil {
+		return 0, errNoHijack
+	} else if s.needsMark {
 		s.needsMark, err = false, s.mark()
 	}
 	if err == nil {

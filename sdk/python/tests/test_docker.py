@@ -267,3 +267,33 @@ def test_mini_swe_agent_works_unchanged(tmp_path, monkeypatch):
     cli("stop", environment.container_id)
     environment.container_id = None  # or it would be stopped again, by then with the machine's own DOCKER_HOST
     assert cli("ps", "-aq") == ""
+
+
+@pytest.mark.parametrize("names", [["expected/", "expected/answer"], ["expected/answer"]])
+def test_an_archive_follows_no_link_of_a_rollout(container, tmp_path, names):
+    """GD-4 and CN-14."""
+    plant = "mkdir /out /srv/task; echo wrong >/out/answer; ln -s /out /srv/task/expected; ln -s srv /way"
+    container.exec_run(["sh", "-c", plant])
+    (tmp_path / "expected").mkdir()
+    (tmp_path / "expected/answer").write_text("42")
+    assert "cannot overwrite" in cli("cp", tmp_path / "expected", f"{container.id}:/way/task", code=1)
+    with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w") as archive:
+        for name in names:
+            archive.add(tmp_path / name, name, recursive=False)
+    container.put_archive("/way/task", packed.getvalue())
+    assert container.exec_run("cat /out/answer /srv/task/expected/answer").output == b"wrong\n42"
+
+
+def test_any_gateway_knows_that_an_exec_could_not_run(engine, container, second_gateway):
+    """CN-1."""
+    host = os.environ["DOCKER_HOST"]
+    other = docker.APIClient(second_gateway + host[host.index("/docker/") :], user_agent="Docker-Client/25")
+    cases = [("nothing", {}), ("/etc/passwd", {}), ("true", {"workdir": "/none"}), ("true", {"user": "none"})]
+    made = [engine.api.exec_create(container.id, command, **options) for command, options in cases]
+    with pytest.raises(NotFound):
+        other.exec_inspect(made[0])
+    for one in made:
+        engine.api.exec_start(one)
+    with Client() as yard:
+        yard.sandbox(container.id).pause()
+    assert [other.exec_inspect(one)["ExitCode"] for one in made] == [127, 126, 127, 126]
