@@ -7,6 +7,7 @@ Invariants:
 - An ENTRYPOINT runs before the snapshot only if a health check says when it is ready. A fork cuts connections with
   the outside, so one that was caught in the middle of a download would fail in every trial.
 - After one fault of the cluster, every call on that trial raises it. An agent that catches it cannot get a score.
+- A limit that the task has not set is ours, so meeting it is such a fault.
 """
 
 from __future__ import annotations
@@ -56,6 +57,8 @@ _QUEUE = 600
 #: The errors that a sandbox can bring on itself. All others are faults of the cluster.
 _OWN_ERRORS = (AlreadyExists, CommandTimeout, Invalid, LimitExceeded, NotFound, OutOfMemory)
 _KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
+#: A file system refuses writes a little before its last block is used.
+_FULL = 0.99
 _JOB_BEGAN_NS = time.time_ns()
 #: Times that are a millisecond apart still differ, and a day takes under a tenth of a second.
 _PRESSED = 1_000_000
@@ -111,6 +114,10 @@ class Container:
 
 def is_fault(error: ForkyardError) -> bool:
     return not isinstance(error, _OWN_ERRORS)
+
+
+def _unasked(limit: str, what: object) -> ForkyardError:
+    return ForkyardError(f"the trial has met Forkyard's limit on {limit}, where its task sets none: {what}")
 
 
 def _digest(*parts: object) -> str:
@@ -296,8 +303,8 @@ class Trial:
             delay = min(2 * delay, 1)
 
     @contextlib.asynccontextmanager
-    async def guarded(self) -> AsyncIterator[AsyncSandbox]:
-        """Raises an earlier fault, and remembers a new one."""
+    async def guarded(self, max_output: int | None = None) -> AsyncIterator[AsyncSandbox]:
+        """Raises an earlier fault, and remembers a new one. `max_output` is the caller's own limit, if it has one."""
         if self.fault:
             raise self.fault
         try:
@@ -307,6 +314,18 @@ class Trial:
                 yield self.box
             except NotFound as error:
                 await self._check_exists(error)
+                raise
+            except OutOfMemory as error:
+                if self.container.memory_mb is None:
+                    raise _unasked("memory", error) from error
+                raise
+            except LimitExceeded as error:
+                if "no space left" in str(error) and self.container.disk_mb is None:
+                    raise _unasked("disk", error) from error
+                if "bytes of output" in str(error) and not max_output:
+                    raise _unasked("output", error) from error
+                if "processes" in str(error):
+                    raise _unasked("processes", error) from error
                 raise
             except asyncio.CancelledError:
                 self._was_cancelled = True
@@ -405,8 +424,9 @@ class Trial:
     ) -> Result:
         """Is `exec` for any call that gives a command's result."""
         try:
-            async with self.guarded() as box:
+            async with self.guarded(max_output) as box:
                 result = await call(box)
+                await self._check_default_limits(result)
         except (OutOfMemory, LimitExceeded) as error:
             if max_output and isinstance(error, LimitExceeded):
                 raise
@@ -416,6 +436,17 @@ class Trial:
             return Result(_NO_PROGRAM if missing else _CANNOT_RUN, b"", f"{error}\n".encode())
         self._count_result(result)
         return result
+
+    async def _check_default_limits(self, result: Result) -> None:
+        """Docker has none, so what a trial gives after it has met one says nothing about it."""
+        if result.oom_kills and self.container.memory_mb is None:
+            raise _unasked("memory", "a process was killed")
+        if "processes and threads" in result.hint:
+            raise _unasked("processes", "a fork was refused")
+        if self.container.disk_mb is None:
+            info = await self.box.info()
+            if info.usage and info.usage.disk_bytes >= _FULL * (info.spec.limits.disk_mb << 20):
+                raise _unasked("disk", "it is full")
 
 
 def _describe_files(directory: Path | None) -> str:

@@ -282,6 +282,19 @@ class _Download:
             await _download_file(self._box, self._remote(path), create, info)
 
 
+async def real_path(box: AsyncSandbox, path: str) -> str:
+    """Follows a path's links, up to the 40 that Linux would."""
+    if not path.startswith("/"):
+        path = f"{(await box.info()).spec.workdir}/{path}"
+    done, rest, links = "/", path.split("/"), 0
+    while rest and links < 40:
+        parent, done = done, posixpath.normpath(posixpath.join(done, rest.pop(0)))
+        with contextlib.suppress(NotFound):
+            if len(done) > len(parent) and (link := (await box.stat(done)).link):
+                done, rest, links = "/" if link.startswith("/") else parent, link.split("/") + rest, links + 1
+    return posixpath.join(done, *rest)
+
+
 def _stays_inside(target: str, depth: int) -> bool:
     """A link that first goes up, and then only down, cannot be led out by another link that does the same."""
     parts = target.split("/")

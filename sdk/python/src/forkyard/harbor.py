@@ -248,9 +248,12 @@ class ForkyardEnvironment(BaseEnvironment):
             await _copy.upload(box, Path(source_dir), target_dir, links="REPLACE", owner="0", public=not is_root)
 
     async def _upload(self, box: AsyncSandbox, source: Path | str, target: str) -> None:
-        """Follows links, as Docker does: an agent that made an upload fail would escape its score."""
+        """Follows the links in `target`, as Docker does: an agent that made an upload fail would escape its score."""
         retime = self._trial.after_image if self._trial else int
-        await _copy.upload(box, Path(source), target, links="FOLLOW", retime=retime)
+        if os.path.isdir(source):  # beneath it, only the image's are followed
+            await _copy.upload(box, Path(source), await _copy.real_path(box, target), retime=retime)
+        else:
+            await _copy.upload(box, Path(source), target, links="FOLLOW", retime=retime)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
         try:

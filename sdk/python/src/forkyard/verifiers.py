@@ -9,7 +9,9 @@ import posixpath
 import re
 import shlex
 import uuid
+import weakref
 from collections.abc import AsyncIterator, Callable, Iterator
+from contextvars import ContextVar
 from typing import Any, ClassVar
 from urllib.parse import urlsplit
 
@@ -17,6 +19,8 @@ from pydantic import PositiveFloat, model_validator
 from verifiers.v1.configs.agent import AgentConfig
 from verifiers.v1.errors import SandboxError
 from verifiers.v1.interception.relay import RELAY_SOURCE
+from verifiers.v1.restore import LIVE
+from verifiers.v1.rollout import Rollout
 from verifiers.v1.runtimes import (
     CustomRuntimeConfig,
     CustomRuntimeInfo,
@@ -43,6 +47,8 @@ from .types import Result
 _THIS_JOB = uuid.uuid4().hex
 #: A host name, an address or a range.
 _RULE = re.compile(r"\*|(\*\.)?[\w.-]+|[\d.]+/\d+")
+#: The rollout that this task last made a sandbox for. Its tools and its grader may have sandboxes of their own.
+_latest: ContextVar[weakref.WeakSet[Rollout]] = ContextVar("forkyard_rollout")
 
 
 class ForkyardConfig(CustomRuntimeConfig, NetworkPolicyConfig):
@@ -77,12 +83,16 @@ class ForkyardConfig(CustomRuntimeConfig, NetworkPolicyConfig):
         return self
 
 
+def _sandbox_error(error: Exception) -> SandboxError:
+    return SandboxError(f"{type(error).__name__}: {error}")
+
+
 @contextlib.contextmanager
 def _as_sandbox_errors() -> Iterator[None]:
     try:
         yield
     except (ForkyardError, NotReady, Unsupported) as error:
-        raise SandboxError(f"{type(error).__name__}: {error}") from error
+        raise _sandbox_error(error) from error
 
 
 def _program_result(result: Result) -> ProgramResult:
@@ -113,6 +123,26 @@ class ForkyardBackend(RuntimeBackend):
         )
         self._trial = Trial(container, {**config.labels, "verifiers.rollout": self.name})
         self._is_gone = False
+        #: Those that run in it, and the one on whose behalf it was made.
+        self._rollouts: weakref.WeakSet[Rollout] = weakref.WeakSet()
+        self._served = weakref.WeakSet(one for one in _latest.get(self._rollouts) if not one.trace.is_completed)
+        if not self._served:
+            _latest.set(self._rollouts)
+
+    def _find_rollouts(self) -> None:
+        self._rollouts.update(one for one in list(LIVE) if one.runtime and one.runtime.backend is self)
+
+    def _fail_rollouts(self) -> None:
+        """verifiers drops the errors of a call that it has cancelled, and a reward need make no other."""
+        self._find_rollouts()
+        for rollout in self._rollouts or self._served:
+            if not rollout.trace.is_completed:
+                self._fail(rollout)
+
+    def _fail(self, rollout: Rollout) -> None:
+        if (fault := self._trial.fault) and not rollout.failure:
+            rollout.fail(_sandbox_error(fault))
+            rollout.trace.rewards.clear()
 
     async def start(self) -> None:
         c = self.config
@@ -124,6 +154,7 @@ class ForkyardBackend(RuntimeBackend):
             else:
                 identity = c.job or _THIS_JOB, c.setup, c.harness, c.labels, RELAY_SOURCE
                 await self._trial.start(c.image, identity, self._prepare)
+        self._find_rollouts()
         self.info.id = self._trial.box.id
         self.config = c.model_copy(update={"workdir": c.workdir or self._trial.workdir or "/app"})
 
@@ -141,9 +172,22 @@ class ForkyardBackend(RuntimeBackend):
 
     async def teardown(self) -> None:
         if not self._is_gone:
+            await self._fail_unless_fair()
             with contextlib.suppress(ForkyardError):  # or else it expires
                 await self._trial.stop()
                 self._is_gone = True
+
+    async def _fail_unless_fair(self) -> None:
+        """A timeout may pass between two calls. The trace is handed on only after the teardown."""
+        for rollout in list(self._rollouts):
+            trace = rollout.trace
+            if trace.ok and trace.agent.runtime and not trace.agent.runtime.borrowed:
+                if trace.is_timeout:
+                    self._trial.note_timeout()
+                    with contextlib.suppress(ForkyardError):  # the trial remembers a fault
+                        async with self._trial.guarded():
+                            pass
+                self._fail(rollout)
 
     def cleanup(self) -> None:
         if hasattr(self._trial, "box") and not self._is_gone:
@@ -173,9 +217,14 @@ class ForkyardBackend(RuntimeBackend):
             with _as_sandbox_errors():
                 yield
         except asyncio.CancelledError:
-            with contextlib.suppress(ForkyardError):  # the trial remembers a fault
-                await run_shielded(self._trial.kill_overdue(command))
+            await run_shielded(self._kill_overdue(command))
             raise
+
+    async def _kill_overdue(self, command: str) -> None:
+        with contextlib.suppress(ForkyardError):  # the trial remembers a fault
+            await self._trial.kill_overdue(command)
+        if self._trial.fault:
+            self._fail_rollouts()
 
     async def run(
         self, runtime: Runtime, argv: list[str], env: dict[str, str], *, program: Program | None = None
@@ -316,5 +365,9 @@ class _Process(RuntimeProcess):
 
     async def _signal(self, number: int) -> None:
         if not self._ended.done():
-            async with self._backend._box():
-                await self._command.kill(number)
+            try:
+                async with self._backend._box():
+                    await self._command.kill(number)
+            except SandboxError:
+                self._backend._fail_rollouts()
+                raise

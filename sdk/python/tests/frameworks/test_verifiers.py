@@ -10,7 +10,7 @@ import pytest
 import verifiers.v1 as vf
 from bugs.rig import Cluster
 from verifiers.v1.errors import SandboxError
-from verifiers.v1.restore import save_all
+from verifiers.v1.restore import LIVE, save_all
 from verifiers.v1.runtimes import provision_runtime
 
 from forkyard import AsyncClient
@@ -95,6 +95,50 @@ async def test_a_rollout_that_has_met_a_fault_cannot_be_scored():
         for call in runtime.run(["true"], {}), runtime.read("/began"):
             with pytest.raises(SandboxError, match="after the cluster had paused it"):
                 await call
+
+
+class Question(vf.Task[vf.TaskData]):
+    @vf.reward
+    async def needs_no_sandbox(self) -> float:
+        return 0.5
+
+
+@pytest.mark.parametrize("pauses", [False, True])
+async def test_a_timeout_is_scored_only_without_a_pause(model, pauses):
+    """CN-12."""
+    async with EXAMPLE["server_at"](TRAINER) as server, AsyncClient() as yard:
+        url = model(lambda _: {"command": "touch /began; sleep 9999"})
+        agent = vf.Agent(EXAMPLE["agent_config"](url, timeout={"rollout": 9999}), interception=server)
+        running = asyncio.ensure_future(agent.run(Question(vf.TaskData(prompt="Wait."))))
+        while not (forks := [box for box in await yard.sandboxes() if box.parent]):
+            assert not running.done(), running.result().errors
+            await asyncio.sleep(0.1)
+        box = yard.sandbox(forks[0].id)
+        await box.exec("until [ -e /began ]; do sleep 0.1; done")
+        if pauses:
+            await box.pause(hold=True)
+        (rollout,) = LIVE
+        rollout.runtime.backend._trial._timed_from -= 9999  # its time is now up
+        rollout.deadline_at = 0
+        rollout._deadline.reschedule(0)
+        trace = await running
+        want = (0, False, ["SandboxError"]) if pauses else (0.5, True, [])
+        assert (trace.reward, trace.ok, [error.type for error in trace.errors]) == want
+
+
+@pytest.mark.parametrize(
+    ("limit", "script"),
+    [
+        ("memory", "python3 -c 'b\"x\" * (2300 << 20)'; true"),
+        ("disk", "fallocate -l 11G /large; true"),
+    ],
+)
+async def test_a_limit_that_the_task_has_not_set_is_not_scored(limit, script):
+    """CN-10. All providers share this."""
+    async with provision_runtime(ForkyardConfig()) as runtime:
+        for argv in ["sh", "-c", script], ["true"]:
+            with pytest.raises(SandboxError, match=f"limit on {limit}, where its task sets none"):
+                await runtime.run(argv, {})
 
 
 def test_rules_that_it_cannot_keep_are_refused():

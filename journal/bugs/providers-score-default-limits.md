@@ -1,0 +1,13 @@
+# The providers scored a kill at a limit that the task never set
+
+**Id.** CN-10. **Found** by the independent check of afa1f0ce.
+
+**How it showed.** A right solution that needs 2.3 GiB got the reward 0 and no error, in a task with no `memory_mb`. Docker has no limit then.
+
+**Cause.** Every kill for memory became the status 137, and the other limits were not looked at.
+
+**Fix.** In all three providers, meeting a limit that the task has not set is a fault of the trial: a kill of any process during a command, a full disk at its end, a refused fork, and too much output. The host now gives its hint about refused forks whatever the exit code.
+
+**Cost.** An agent can escape its score by meeting such a limit, so tasks should set theirs. With no limit on disk, each command costs one more call. A kill between commands is still not seen, nor a disk that has room again by the command's end.
+
+**Test.** `test_a_limit_that_the_task_has_not_set_is_not_scored`, in `test_verifiers.py`.
