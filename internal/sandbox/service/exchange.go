@@ -1,15 +1,12 @@
 package service
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +21,7 @@ import (
 // This is the program's side of a connection. The service's is in send.go.
 
 const (
-	maxHeaderBytes = 64 << 10
-	wakeRetry      = time.Second
+	wakeRetry = time.Second
 	// floodPause slows a program that goes on sending after its request.
 	floodPause = time.Millisecond
 )
@@ -45,6 +41,7 @@ type exchange struct {
 	delayed atomic.Bool
 	// These belong to its goroutine.
 	silentSince, excusedUntil time.Time
+	headCost                  int64
 
 	// The rest is guarded by table.mu.
 	file    *os.File // nil while the sandbox is parked
@@ -111,20 +108,9 @@ func (x *exchange) serve(hasAnswer bool) {
 	x.deliver()
 }
 
-// parse reads the request's head from its start. more is as in messageReader.
-func (x *exchange) parse(more func() error) (*http.Request, error) {
-	limited := &io.LimitedReader{R: &messageReader{message: x.request, more: more}, N: maxHeaderBytes}
-	req, err := http.ReadRequest(bufio.NewReader(limited))
-	if err != nil && limited.N == 0 {
-		err = errors.New("its headers are too long")
-	}
-	limited.N = math.MaxInt64
-	return req, err
-}
-
 // receive waits until the request is whole.
 func (x *exchange) receive() (bodyBytes int64, err error) {
-	req, err := x.parse(func() error {
+	more := func() error {
 		if !x.request.count(0) {
 			return errTooLarge
 		}
@@ -133,8 +119,13 @@ func (x *exchange) receive() (bodyBytes int64, err error) {
 			x.request.Append(data)
 			x.request.count(len(data))
 		})
-	})
-	if err == nil && strings.EqualFold(req.Header.Get("Expect"), "100-continue") {
+	}
+	var body io.Reader
+	var expectsContinue bool
+	if x.headCost, err = x.awaitHead(more); err == nil {
+		body, expectsContinue, err = x.checkHead(more)
+	}
+	if expectsContinue {
 		err = x.use(unix.POLLOUT, func(fd int) error {
 			if x.continued {
 				return nil
@@ -144,7 +135,7 @@ func (x *exchange) receive() (bodyBytes int64, err error) {
 		})
 	}
 	if err == nil {
-		bodyBytes, err = io.Copy(io.Discard, req.Body)
+		bodyBytes, err = io.Copy(io.Discard, body)
 	}
 	if errors.Is(err, errTooLarge) {
 		return 0, refusal{http.StatusRequestEntityTooLarge, err}

@@ -74,6 +74,8 @@ func (r *messageReader) Read(p []byte) (int, error) {
 		}
 	}
 	n := copy(p, r.piece)
-	r.piece, r.offset = r.piece[n:], r.offset+uint64(n)
+	if r.piece, r.offset = r.piece[n:], r.offset+uint64(n); len(r.piece) == 0 {
+		r.piece = nil // or a wait for more would keep it in memory
+	}
 	return n, nil
 }

@@ -103,12 +103,21 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 // try sends the request once, and returns the answer as the program is to get it.
 func (x *exchange) try(ctx context.Context, resend context.CancelFunc, bodyBytes int64) (answer *message, err error) {
 	t := x.table
-	req, err := x.parse(nil)
+	done, err := t.host.holdHead(x.headCost)
+	if err != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		x.waited, x.trouble = 0, err.Error()
+		return nil, err
+	}
+	defer done()
+	req, err := parse(&messageReader{message: x.request})
 	if err != nil {
 		return nil, err
 	}
+	name := fmt.Sprintf("%.256s", strings.ToLower((&url.URL{Host: req.Host}).Hostname())) // it outlives the try
 	t.mu.Lock()
-	x.name, x.resend, x.triedAt = strings.ToLower((&url.URL{Host: req.Host}).Hostname()), resend, time.Now()
+	x.name, x.resend, x.triedAt = name, resend, time.Now()
 	service := t.services[x.name]
 	t.mu.Unlock()
 	if err = x.address(req, service, bodyBytes); err == nil {

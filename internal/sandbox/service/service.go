@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -60,6 +61,8 @@ type Host struct {
 	spool       *spool.Pool
 	transport   *http.Transport
 	connections atomic.Int32
+	heads       *semaphore.Weighted
+	parsing     chan struct{}
 
 	mu sync.Mutex
 	// unfenced is ended, and replaced, by Reset.
@@ -69,7 +72,7 @@ type Host struct {
 
 // NewHost returns a Host, which the caller must Close.
 func NewHost(cfg HostConfig) *Host {
-	h := &Host{patience: defaultPatience, cfg: cfg}
+	h := &Host{patience: defaultPatience, cfg: cfg, heads: semaphore.NewWeighted(headMemory), parsing: make(chan struct{}, parsers)}
 	h.spool = spool.NewPool(spool.Config{Memory: spoolMemory, Disk: spoolDisk, Dir: cfg.Dir, AdmitDisk: cfg.AdmitDisk})
 	// Each try has a connection of its own, so that ending it stops the service's work, and each is checked.
 	h.transport = &http.Transport{

@@ -50,10 +50,16 @@ func start(t *testing.T, patience time.Duration, server *httptest.Server) *progr
 	t.Cleanup(func() {
 		p.Close()
 		server.Close()
-		if memory, disk := host.spool.Held(); memory+disk != 0 || p.bytes.Load() != 0 || host.connections.Load() != 0 {
-			t.Errorf("left are %d bytes, a count of %d, and %d connections", memory+disk, p.bytes.Load(), host.connections.Load())
+		defer host.Close()
+		// An exchange that Close has cut short makes its answer, and then drops it.
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+			memory, disk := host.spool.Held()
+			if memory+disk == 0 && p.bytes.Load() == 0 && host.connections.Load() == 0 {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("left are %d bytes, a count of %d, and %d connections", memory+disk, p.bytes.Load(), host.connections.Load())
+			}
 		}
-		host.Close()
 	})
 	return p
 }
