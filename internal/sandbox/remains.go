@@ -26,6 +26,8 @@ type remains struct {
 	Manifest pack.Ref
 	Limit    int64
 	Disk     disk.Remains
+	// LeftImageUnixNs is as in State. That of the manifest is an ancestor's, or none, if the sandbox began as an image.
+	LeftImageUnixNs int64
 }
 
 // A will leaves a sandbox's files to the next daemon. Whoever launches or frees the sandbox may use it.
@@ -58,7 +60,7 @@ func (ds *Disks) bequeath() {
 	fd, layer, err := ds.main.Remains()
 	if err == nil {
 		defer unix.Close(fd)
-		note, _ := json.Marshal(remains{ds.will.manifest, diskBytes(s.limits), layer}) // it has only numbers and text
+		note, _ := json.Marshal(remains{ds.will.manifest, diskBytes(s.limits), layer, s.leftImage.UnixNano()}) // it has only numbers and text
 		ds.will.revoke, err = ds.will.bequeath(fd, note)
 	}
 	if err != nil {
@@ -90,7 +92,7 @@ func (rt *Runtime) CaptureRemains(ctx context.Context, layer *os.File, note []by
 	}
 	level := rt.levelFor(was)
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
-		Version: uint32(level), MonotonicNs: was.MonotonicNs, BoottimeNs: was.BoottimeNs, LeftImageUnixNs: was.LeftImageUnixNs,
+		Version: uint32(level), MonotonicNs: was.MonotonicNs, BoottimeNs: was.BoottimeNs, LeftImageUnixNs: r.LeftImageUnixNs,
 		Disk: was.Disk.under(r.Limit, began.Files).after(used, tree), Warnings: []string{"it has its files as they were at its host's crash, and no processes"},
 	})
 	if err != nil {

@@ -160,3 +160,19 @@ def test_a_first_write_that_a_crash_cuts_short_leaves_no_torn_file(cluster):
         box.resume(salvaged=True)
     print(box.exec("ls -l /w").stdout)
     assert box.exec(describe).stdout == want
+
+
+def test_an_upload_after_a_salvage_follows_no_link_of_the_sandboxs(cluster, tmp_path):
+    """GD-9."""
+    box = cluster.start(memory="1GiB").create("base")
+    plant = "mkdir /task /out; echo wrong >/out/answer; ln -s /out /task/expected; sleep 0.1"
+    control(box.exec(plant).exit_code, 0)
+    os.kill(cluster.part("host0", "daemon"), signal.SIGKILL)
+    with pytest.raises(SandboxLost):
+        box.exec("sleep 60")
+    with pytest.warns(RuntimeWarning):
+        box.resume(salvaged=True)
+    (tmp_path / "expected").mkdir()
+    (tmp_path / "expected/answer").write_text("right\n")
+    box.upload(tmp_path, "/task")
+    assert box.exec("cat /out/answer /task/expected/answer").stdout == "wrong\nright\n"
