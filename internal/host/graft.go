@@ -46,6 +46,9 @@ func (h *Host) graft(ctx context.Context, id string, grafts []*api.Graft, source
 		return err
 	}
 	root, err := snapshot.Write(ctx, writer, manifest)
+	if err == nil {
+		err = h.runtime.TryGraft(ctx, root, roots[0], manifest.State, limitsOf(sources[0]))
+	}
 	if err != nil {
 		return err
 	}
@@ -81,4 +84,11 @@ func (h *Host) anyMoved(ctx context.Context, records []ledger.Record) bool {
 		}
 	}
 	return false
+}
+
+func limitsOf(source ledger.Record) *api.Limits {
+	if image, ok := source.(*ledger.Image); ok {
+		return image.Spec.GetLimits()
+	}
+	return source.(*ledger.Snapshot).Spec.GetLimits()
 }

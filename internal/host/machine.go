@@ -63,6 +63,7 @@ type Runtime interface {
 	Start(context.Context, snapshot.Root, sandbox.Options) (Life, error)
 	Alone(context.Context) (_ context.Context, done func(), err error)
 	CaptureRemains(ctx context.Context, layer *os.File, note []byte) (*sandbox.Capture, error)
+	TryGraft(ctx context.Context, grafted, onto snapshot.Root, state []byte, limits *api.Limits) error
 	CheckReadable(context.Context, snapshot.Root) error
 	Class() string
 	CloseEgress(bool)

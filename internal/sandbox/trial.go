@@ -38,7 +38,7 @@ func (t Trial) Untried() string {
 	return map[Trial]string{NoRoom: "its host had no room for that", HostFault: "a fault of its host spoilt the trial"}[t]
 }
 
-// A trialKind says what will become of the capture: children, a wake, a resume, or a rollback.
+// A trialKind says what will become of the capture: children, a wake, a resume, or a rollback. A graft is tried as the last.
 type trialKind int
 
 const (
@@ -156,11 +156,14 @@ func (t *trials) verdict(ctx context.Context, err error) (outcome Trial, refusal
 	return outcome, refusal
 }
 
-// restore returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
-// waits for the store outlives its killing.
-func (t *trials) restore(outer context.Context, c *Capture, kind trialKind) error {
+func (t *trials) restore(ctx context.Context, c *Capture, kind trialKind) error {
 	s := t.sandbox
-	rt := s.rt
+	return s.rt.restoreOnTrial(ctx, c, s.limits, kind, s.watchdog.noteProgress)
+}
+
+// restoreOnTrial returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
+// waits for the store outlives its killing.
+func (rt *Runtime) restoreOnTrial(outer context.Context, c *Capture, limits *api.Limits, kind trialKind, noteProgress func()) error {
 	done, reserved, err := rt.admitTrial(outer, c.trialRoom, kind)
 	if err != nil {
 		return err
@@ -174,10 +177,10 @@ func (t *trials) restore(outer context.Context, c *Capture, kind trialKind) erro
 		snapshot.NoteProgress(outer)
 	}))
 	defer callOff()
-	s.watchdog.noteProgress()
-	defer s.watchdog.noteProgress()
+	noteProgress()
+	defer noteProgress()
 	ended := make(chan error, 1)
-	root, opts := c.Root, Options{Spec: &api.Spec{Limits: s.limits}, Child: kind == forSnapshot || kind == forRollback, trial: true}
+	root, opts := c.Root, Options{Spec: &api.Spec{Limits: limits}, Child: kind == forSnapshot || kind == forRollback, trial: true}
 	opts.BeforeRunning = func() error { return errRebuilt }
 	rt.cfg.Scratch.Retain(root.Packs)
 	go func() {

@@ -188,6 +188,10 @@ type paperCgroup struct{}
 func (paperCgroup) Usage() (cgroup.Usage, error) { return cgroup.Usage{}, nil }
 func (paperCgroup) Kill(context.Context) error   { return nil }
 
+func (*paperRuntime) TryGraft(context.Context, snapshot.Root, snapshot.Root, []byte, *api.Limits) error {
+	return nil
+}
+
 func (*paperRuntime) CaptureRemains(context.Context, *os.File, []byte) (*sandbox.Capture, error) {
 	return nil, os.ErrNotExist
 }

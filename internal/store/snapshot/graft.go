@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -16,12 +15,8 @@ import (
 // Two trees may use one inode number for different files, and programs would take those for the same. So a grafted directory
 // has a shift, which is added to every number beneath it as that is read. See journal/grafts.md.
 
-const (
-	// maxGraftedIno leaves room for new files within what ShownInode repeats.
-	maxGraftedIno = 1 << 28
-	// A graft keeps its numbers if a comparison of this many nodes, in this time, shows that it can.
-	comparedNodes, compareTimeout = 256, 100 * time.Millisecond
-)
+// maxGraftedIno leaves room for new files within what ShownInode repeats.
+const maxGraftedIno = 1 << 28
 
 // ErrBadGraft says that a graft cannot be made, whatever is tried.
 var ErrBadGraft = errors.New("cannot graft")
@@ -78,7 +73,17 @@ func Find(ctx context.Context, r Reader, t Tree, path string) (*Entry, error) {
 // Graft returns onto with e, or with nothing if that is nil, at a clean absolute path other than "/". It writes only the
 // directories on the way, and makes those that are missing. A file's link count includes names that the result lacks.
 func Graft(ctx context.Context, r Reader, sink pack.Sink, onto Tree, path string, e *Entry) (Tree, error) {
-	g := graft{reader: r, sink: sink, entry: e, taken: onto.maxIno}
+	return (&graft{reader: r, sink: sink, entry: e}).onto(ctx, onto, path)
+}
+
+// Replace is Graft for another version of what is at the path. Its files keep their numbers, for which it reads the
+// directories that differ (renumber.go).
+func Replace(ctx context.Context, r Reader, sink pack.Sink, onto Tree, path string, e *Entry) (Tree, error) {
+	return (&graft{reader: r, sink: sink, entry: e, keepsNumbers: true}).onto(ctx, onto, path)
+}
+
+func (g *graft) onto(ctx context.Context, onto Tree, path string) (Tree, error) {
+	g.taken = onto.maxIno
 	top := onto.Self()
 	err := g.into(ctx, &top, "", path[1:])
 	if err == nil && g.taken > maxGraftedIno {
@@ -93,6 +98,8 @@ type graft struct {
 	sink   pack.Sink
 	entry  *Entry
 	taken  uint64 // the highest inode number so far
+
+	keepsNumbers bool
 }
 
 // into changes dir, whose path is at.
@@ -109,7 +116,7 @@ func (g *graft) into(ctx context.Context, dir *Entry, at, rest string) error {
 		err = fmt.Errorf("%w at or beneath %s: it is a link to %q; name that instead", ErrBadGraft, at, old.Link)
 	case g.entry == nil && (old == nil || !deeper):
 	case !deeper:
-		next = g.numbered(ctx, old)
+		next, err = g.numbered(ctx, old)
 	case old == nil:
 		g.taken++
 		next = &Entry{Mode: syscall.S_IFDIR | 0o755, Ino: g.taken, Nlink: 2, Mtime: dir.Mtime, Ctime: dir.Ctime, Atime: dir.Atime}
@@ -162,48 +169,19 @@ func (g *graft) replace(ctx context.Context, dir Tree, name string, next *Entry)
 }
 
 // numbered returns the entry with inode numbers that nothing else in the tree has.
-func (g *graft) numbered(ctx context.Context, old *Entry) *Entry {
+func (g *graft) numbered(ctx context.Context, old *Entry) (_ *Entry, err error) {
 	e := *g.entry
 	switch {
-	case old != nil && g.fitsInPlaceOf(ctx, old):
+	case g.keepsNumbers:
+		e, err = g.inPlaceOf(ctx, old)
 	case e.isDir():
 		e = e.shifted(g.taken)
 	default:
-		e.Ino, e.Nlink = g.taken+1, 1
+		e.Ino = g.taken + 1
+	}
+	if !e.isDir() && (!g.keepsNumbers || e.Ino > g.taken) {
+		e.Nlink = 1
 	}
 	g.taken = max(g.taken, e.Ino, e.Dir.maxIno)
-	return &e
-}
-
-// fitsInPlaceOf reports whether the entry is known to use only numbers that old gives up, or that are new to the tree. That is
-// usual for a rollout's copy of its task's directory. Its files then share the page cache, and git's index holds good.
-func (g *graft) fitsInPlaceOf(ctx context.Context, old *Entry) bool {
-	freed := map[uint64]bool{0: true}
-	var wanted []uint64
-	note := func(_ string, before, after *Entry) error {
-		if before != nil && (before.isDir() || before.Nlink <= 1) {
-			freed[before.Ino] = true
-		}
-		if after != nil && after.Ino <= g.taken {
-			wanted = append(wanted, after.Ino)
-		}
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
-	defer cancel()
-	err := errors.Join(note("", old, g.entry), DiffTrees(ctx, &rationed{g.reader, comparedNodes}, old.Dir, g.entry.Dir, note))
-	return err == nil && !slices.ContainsFunc(wanted, func(ino uint64) bool { return !freed[ino] })
-}
-
-// rationed is a Reader, for one goroutine at a time, that gives only so many chunks.
-type rationed struct {
-	Reader
-	left int
-}
-
-func (r *rationed) Get(ctx context.Context, ref pack.Ref) ([]byte, error) {
-	if r.left--; r.left < 0 {
-		return nil, errors.New("the trees differ too much to compare")
-	}
-	return r.Reader.Get(ctx, ref)
+	return &e, err
 }

@@ -114,3 +114,69 @@ async def test_an_image_is_mounted(yard, labels):
     base = next(image for image in await yard.images() if image.name == "base")
     box = await yard.create(labels=labels, mounts={"/opt/root": base})
     assert await sh(box, "/opt/root/usr/bin/echo ran") == "ran\n"
+
+
+NUMBERS = "cd /repo; find . ! -name other ! -name half -printf '%p %i\\n' | sort"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "for n in $(seq 600); do mkdir $n; echo >$n/new; done",
+        "mv /tools/other .",
+        "echo more >>half",
+        "echo more >>b",
+        "mv src lib",
+    ],
+)
+async def test_files_keep_their_numbers_whatever_the_rollout_did_to_others(box, task, script):
+    """FS-3, US-3: git's index and SQLite go by them."""
+    await sh(box, "ln /tools/grade /repo/half; ln /repo/b /repo/src/b2")
+    task = await box.snapshot()
+    (rollout,) = await task.fork()
+    await sh(rollout, "cd /repo; " + script)
+    (grader,) = await task.fork(files={"/repo": await rollout.snapshot()})
+    assert await sh(grader, NUMBERS) == await sh(rollout, NUMBERS)
+    assert await sh(grader, LISTING.format("/repo")) == await sh(rollout, LISTING.format("/repo"))
+    assert await sh(grader, CLASHES + "; cat /tools/*") == "honest\nother\n"
+
+
+async def holding(box, code):
+    """Returns a snapshot with a Python process that has run the code."""
+    program = f"import os, signal, tempfile\n{code}\nopen('/ready', 'w'); signal.pause()"
+    await box.start(["python3", "-c", program])
+    await sh(box, "until [ -e /ready ]; do sleep 0.01; done")
+    return await box.snapshot()
+
+
+async def test_a_descriptor_is_not_handed_to_another_file(box, task):
+    """FS-4."""
+    serving = await holding(box, "log = open('/repo/b', 'a')")
+    with pytest.raises(Invalid, match='"/repo/b", which a process is using'):
+        await serving.fork(files={"/repo": await after(serving, "rm /repo/b; echo answer >/repo/b")})
+
+
+@pytest.mark.parametrize(
+    ("code", "script"),
+    [
+        ("f = tempfile.TemporaryFile(dir='/repo/src')", "rm -r /repo/src"),
+        ("f = open('/repo/log', 'w'); os.unlink('/repo/log')", "echo x >/repo/log"),
+        ("os.system('cd /repo/src; touch $(seq 3000)'); it = os.scandir('/repo/src'); next(it)", "rm /repo/src/*"),
+    ],
+    ids=["directory", "name", "listing"],
+)
+async def test_a_graft_that_cannot_be_restored_is_no_fault_of_the_cluster(box, task, code, script):
+    """FS-5."""
+    serving = await holding(box, code)
+    with pytest.raises(Invalid, match="cannot be restored"):
+        await serving.fork(files={"/repo": await after(serving, script)})
+
+
+async def test_a_mount_takes_none_of_a_forks_room(yard, labels, task):
+    """FS-2."""
+    data = await after(task, "yes | head -c 80M >/repo/large")
+    small = await (await yard.create(labels=labels, disk_mb=20)).snapshot()
+    (box,) = await small.fork(mounts={"/data": (data, "/repo")})
+    for _ in range(6):
+        await sh(box, "rm -f /own; yes | head -c 12M >/own")
+        await box.pause()

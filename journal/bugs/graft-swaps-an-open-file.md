@@ -1,0 +1,17 @@
+# A graft hands a descriptor to another file
+
+**Status.** Fixed.
+
+**Ids.** FS-4.
+
+**Found by** the independent check of afa1f0ce.
+
+**How it shows.** A task's server logs to a file. The rollout removes that, and writes its answer under the same name. In the grader, the server overwrites the answer.
+
+**Cause.** `checkInUse` took any file of the same type at a path for the same file, and a restore opens by path.
+
+**Fix.** It compares inode numbers too, which a graft [now keeps](graft-renumbers.md), and the fork is `Invalid`. A directory is still known by its path.
+
+**Test.** `test_a_descriptor_is_not_handed_to_another_file` failed without the fix.
+
+**Cost.** A mount over a file that a process has open is now refused, as it always is another file.

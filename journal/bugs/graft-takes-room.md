@@ -1,0 +1,17 @@
+# A mounted data set takes a fork's room
+
+**Status.** Fixed.
+
+**Ids.** FS-2.
+
+**Found by** the independent check of afa1f0ce.
+
+**How it shows.** With 250 MiB mounted and `disk_mb=64`, replacing one file of 40 MiB gave `ENOSPC` after the third pause.
+
+**Cause.** A graft left `Disk.FirstBytes` as it was, so all of it counted as the sandbox's growth.
+
+**Fix.** It moves that figure by the change in size.
+
+**Test.** `test_a_mount_takes_none_of_a_forks_room` failed without the fix.
+
+**Cost.** None. Forks that afa1f0ce grafted keep their figure.
