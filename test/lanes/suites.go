@@ -82,7 +82,7 @@ var suites = []*suite{
 	{name: "e2e", lanes: 2, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/e2e"}, flags: race},
 	{name: "attack", lanes: 1, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/attack"}, flags: race},
 	{name: "programs", lanes: 2, cores: 4, needs: goNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
-	{name: "upgrade", lanes: 2, cores: 4, needs: []string{"race", "binary", "base", "venv", "released"}, reads: []string{product, "scripts/released.sh"}, packages: []string{"test/upgrade"}, flags: race},
+	{name: "upgrade", lanes: 3, cores: 4, needs: []string{"race", "binary", "base", "venv", "released"}, reads: []string{product, "scripts/released.sh"}, packages: []string{"test/upgrade"}, flags: race},
 	{name: "bugs", lanes: 2, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/scale", "test/soak"}, flags: race},
 
 	{name: "verifiers", lanes: 1, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/test_verifiers.py", markers: "not known", venv: verifiersVenv},

@@ -11,26 +11,35 @@ import (
 	"github.com/forkyard/forkyard/test/programs"
 )
 
-func TestServersOutliveAnUpgrade(t *testing.T) {
-	testPrograms(t, []programs.Program{
+var (
+	servers = []programs.Program{
 		{Script: "postgres", Packages: "postgresql"},
 		{Script: "redis", Packages: "redis-tools"},
 		{Script: "sqlite"},
 		{Script: "tmux", Packages: "tmux vim"},
 		{Script: "pipelines"},
 		{Script: "make"},
-	})
-}
-
-func TestRuntimesOutliveAnUpgrade(t *testing.T) {
-	testPrograms(t, []programs.Program{
+	}
+	runtimes = []programs.Program{
 		{Script: "java", Packages: "default-jdk-headless"},
 		{Script: "node", Packages: "nodejs"},
 		{Script: "python"},
 		{Script: "psutil", Packages: "python3-psutil"},
 		{Script: "samefile", Packages: "musl nodejs"},
 		{Script: "rmtree"},
-	})
+	}
+)
+
+func TestServersOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, level.One, servers) }
+
+func TestRuntimesOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, level.One, runtimes) }
+
+func TestServersOfTheSecondReleaseOutliveAnUpgrade(t *testing.T) {
+	testPrograms(t, secondRelease, level.Two, servers)
+}
+
+func TestRuntimesOfTheSecondReleaseOutliveAnUpgrade(t *testing.T) {
+	testPrograms(t, secondRelease, level.Two, runtimes)
 }
 
 // A journey is what is left of a program from one life of the cluster to the next.
@@ -42,22 +51,22 @@ type journey struct {
 	paused, released string
 }
 
-// testPrograms stops programs midway under the release, and takes them through an upgrade, its undoing, and an upgrade for good.
+// testPrograms stops programs midway under a release, and takes them through an upgrade, its undoing, and an upgrade for good.
 // Wherever a copy of one is let finish, each of its rounds must print what an undisturbed one does.
-func testPrograms(t *testing.T, list []programs.Program) {
-	c := startAs(t, release, "--hosts", "2")
+func testPrograms(t *testing.T, commit string, itsLevel level.Level, list []programs.Program) {
+	c := startAs(t, commit, "--hosts", "2")
 	installed, stage := prepare(t, c, list)
 	stage("released", func(j *journey, t *testing.T) { j.begin(t, c, installed) })
 
 	restartAs(c, thisBuild)
-	expectLevel(t, c, level.One)
+	expectLevel(t, c, itsLevel)
 	stage("upgraded", func(j *journey, t *testing.T) {
 		j.finishFork(t, c, c.Snapshot(j.released))
 		j.travel(t, c)
 	})
 	expectWhole(t, c.Client)
 
-	restartAs(c, buildOf(t, release))
+	restartAs(c, buildOf(t, commit))
 	stage("undone", func(j *journey, t *testing.T) {
 		r := j.resume(t, c)
 		snapshot, err := r.Box.Snapshot(t.Context())

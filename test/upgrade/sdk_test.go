@@ -11,16 +11,22 @@ import (
 )
 
 func TestTheReleasedSDKPassesItsTests(t *testing.T) {
-	runReleasedTests(t, "tests/test_sdk.py", "tests/test_commands.py", "tests/test_download.py")
+	runReleasedTests(t, release, "tests/test_sdk.py", "tests/test_commands.py", "tests/test_download.py")
 }
 
-func TestTheReleasedExamplesWork(t *testing.T) { runReleasedTests(t, "tests/test_examples.py") }
+func TestTheReleasedExamplesWork(t *testing.T) {
+	runReleasedTests(t, release, "tests/test_examples.py")
+}
 
-// runReleasedTests runs Python tests of the release, with its SDK. They start a cluster from its bin/forkyard, which here is this build.
-func runReleasedTests(t *testing.T, files ...string) {
+func TestTheSecondReleasesSDKPassesItsTests(t *testing.T) {
+	runReleasedTests(t, secondRelease, "tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py")
+}
+
+// runReleasedTests runs Python tests of a release, with its SDK. They start a cluster from its bin/forkyard, which here is this build.
+func runReleasedTests(t *testing.T, commit string, files ...string) {
 	tree := os.Getenv("FORKYARD_RELEASED_TREE")
-	if tree == "" {
-		tree = treeOf(t, release)
+	if tree == "" || commit != release {
+		tree = treeOf(t, commit)
 	}
 	binary, err := clustertest.Binary()
 	check(t, err)

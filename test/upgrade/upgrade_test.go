@@ -1,5 +1,5 @@
 // Package upgrade runs earlier builds beside this one, and before it, on one cluster. scripts/released.sh builds them from
-// the history. FORKYARD_RELEASED_BINARY and FORKYARD_RELEASED_TREE, if set, are the last release's binary and source.
+// the history. FORKYARD_RELEASED_BINARY and FORKYARD_RELEASED_TREE, if set, are the first release's binary and source.
 package upgrade
 
 import (
@@ -19,8 +19,8 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// release is the commit that made level 1.
-const release = "4cffd5c6"
+// release is the commit that made level 1, and secondRelease the one that made level 2.
+const release, secondRelease = "4cffd5c6", "afa1f0ce"
 
 // patience is for a machine that is far too busy.
 const patience = 5 * time.Minute
