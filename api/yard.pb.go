@@ -2106,7 +2106,7 @@ func (x *DeleteSnapshotsResponse) GetMore() bool {
 type RenewRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Unless it is renewed within this time, its sandboxes are paused. Zero is at once.
+	// Unless it is renewed within this time, its sandboxes are paused. Zero ends the lease that `last` is from.
 	Lease *durationpb.Duration `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// That long afterwards they are destroyed, and its snapshots deleted. Unset is a week.
 	Keep *durationpb.Duration `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`
@@ -2184,8 +2184,8 @@ func (x *RenewRunRequest) GetLast() *Renewal {
 
 // A Renewal lets its caller's next one tell its own lease from those of the run's other trainers.
 type Renewal struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// When the others' leases lapse, and until when they have asked to keep the run.
 	OthersLapse   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=others_lapse,json=othersLapse,proto3" json:"others_lapse,omitempty"`
 	OthersEnd     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=others_end,json=othersEnd,proto3" json:"others_end,omitempty"`
@@ -2223,11 +2223,11 @@ func (*Renewal) Descriptor() ([]byte, []int) {
 	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Renewal) GetRevision() int64 {
+func (x *Renewal) GetAt() *timestamppb.Timestamp {
 	if x != nil {
-		return x.Revision
+		return x.At
 	}
-	return 0
+	return nil
 }
 
 func (x *Renewal) GetOthersLapse() *timestamppb.Timestamp {
@@ -7427,9 +7427,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05lease\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05lease\x12-\n" +
 	"\x04keep\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12(\n" +
-	"\x04last\x18\x05 \x01(\v2\x14.forkyard.v1.RenewalR\x04last\"\x9f\x01\n" +
-	"\aRenewal\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\x12=\n" +
+	"\x04last\x18\x05 \x01(\v2\x14.forkyard.v1.RenewalR\x04last\"\xaf\x01\n" +
+	"\aRenewal\x12*\n" +
+	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12=\n" +
 	"\fothers_lapse\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vothersLapse\x129\n" +
 	"\n" +
 	"others_end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tothersEnd\")\n" +
@@ -8125,186 +8125,187 @@ var file_api_yard_proto_depIdxs = []int32{
 	109, // 35: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
 	109, // 36: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
 	25,  // 37: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	110, // 38: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	110, // 39: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	14,  // 40: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 41: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	95,  // 42: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	14,  // 43: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	16,  // 44: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	18,  // 45: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	109, // 46: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 47: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	96,  // 48: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	97,  // 49: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	109, // 50: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	109, // 51: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	98,  // 52: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	99,  // 53: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	35,  // 54: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 55: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 56: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	18,  // 57: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	100, // 58: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	109, // 59: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	18,  // 60: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	40,  // 61: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 62: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 63: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	101, // 64: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 65: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	17,  // 66: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	51,  // 67: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	102, // 68: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	103, // 69: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	52,  // 70: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	18,  // 71: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	104, // 72: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	109, // 73: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	62,  // 74: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	61,  // 75: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	64,  // 76: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	65,  // 77: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	70,  // 78: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	16,  // 79: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 80: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	70,  // 81: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	69,  // 82: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	105, // 83: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	110, // 84: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	66,  // 85: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	67,  // 86: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	110, // 87: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	65,  // 88: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	18,  // 89: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	18,  // 90: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	18,  // 91: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	18,  // 92: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	62,  // 93: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	106, // 94: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	75,  // 95: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	75,  // 96: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	18,  // 97: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	18,  // 98: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	107, // 99: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	18,  // 100: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 101: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	18,  // 102: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	18,  // 103: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	110, // 104: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	108, // 105: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	83,  // 106: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	83,  // 107: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	18,  // 108: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	12,  // 109: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	12,  // 110: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 111: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	27,  // 112: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	19,  // 113: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	29,  // 114: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	32,  // 115: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	33,  // 116: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	33,  // 117: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	33,  // 118: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	33,  // 119: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	36,  // 120: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	37,  // 121: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	19,  // 122: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 123: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	19,  // 124: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 125: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	38,  // 126: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	19,  // 127: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	29,  // 128: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	24,  // 129: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	19,  // 130: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	41,  // 131: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	42,  // 132: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	43,  // 133: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	44,  // 134: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	19,  // 135: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	45,  // 136: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	19,  // 137: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	47,  // 138: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	53,  // 139: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	54,  // 140: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	19,  // 141: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	55,  // 142: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	57,  // 143: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	26,  // 144: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	49,  // 145: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	60,  // 146: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	71,  // 147: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	72,  // 148: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	73,  // 149: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	74,  // 150: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	18,  // 151: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	77,  // 152: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	79,  // 153: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	80,  // 154: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	81,  // 155: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	81,  // 156: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	81,  // 157: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	81,  // 158: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	81,  // 159: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	82,  // 160: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	86,  // 161: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	28,  // 162: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 163: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	14,  // 164: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	30,  // 165: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	14,  // 166: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	34,  // 167: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	34,  // 168: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	34,  // 169: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	34,  // 170: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	16,  // 171: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	14,  // 172: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	16,  // 173: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	31,  // 174: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 175: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	23,  // 176: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	39,  // 177: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	66,  // 178: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	68,  // 179: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	25,  // 180: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 181: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	17,  // 182: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	17,  // 183: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	17,  // 184: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	17,  // 185: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	17,  // 186: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	46,  // 187: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 188: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	48,  // 189: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 190: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	34,  // 191: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 192: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	56,  // 193: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	58,  // 194: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 195: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	50,  // 196: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	63,  // 197: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	63,  // 198: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	59,  // 199: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	59,  // 200: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	59,  // 201: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	76,  // 202: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	78,  // 203: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	59,  // 204: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	59,  // 205: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	78,  // 206: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	84,  // 207: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	85,  // 208: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	59,  // 209: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	59,  // 210: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	59,  // 211: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	87,  // 212: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	162, // [162:213] is the sub-list for method output_type
-	111, // [111:162] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	110, // 38: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	110, // 39: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	110, // 40: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	14,  // 41: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 42: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	95,  // 43: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	14,  // 44: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	16,  // 45: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	18,  // 46: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	109, // 47: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 48: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	96,  // 49: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	97,  // 50: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	109, // 51: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	109, // 52: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	98,  // 53: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	99,  // 54: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	35,  // 55: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 56: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 57: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	18,  // 58: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	100, // 59: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	109, // 60: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	18,  // 61: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	40,  // 62: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 63: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 64: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	101, // 65: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 66: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	17,  // 67: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	51,  // 68: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	102, // 69: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	103, // 70: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	52,  // 71: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	18,  // 72: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	104, // 73: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	109, // 74: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	62,  // 75: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	61,  // 76: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	64,  // 77: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	65,  // 78: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	70,  // 79: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 80: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 81: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	70,  // 82: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	69,  // 83: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	105, // 84: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	110, // 85: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	66,  // 86: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	67,  // 87: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	110, // 88: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	65,  // 89: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 90: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 91: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 92: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 93: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	62,  // 94: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	106, // 95: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	75,  // 96: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	75,  // 97: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	18,  // 98: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 99: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	107, // 100: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 101: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 102: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 103: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 104: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	110, // 105: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	108, // 106: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	83,  // 107: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	83,  // 108: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 109: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 110: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 111: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 112: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	27,  // 113: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 114: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	29,  // 115: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	32,  // 116: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	33,  // 117: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	33,  // 118: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	33,  // 119: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	33,  // 120: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	36,  // 121: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	37,  // 122: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 123: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 124: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 125: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 126: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	38,  // 127: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 128: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	29,  // 129: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	24,  // 130: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	19,  // 131: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	41,  // 132: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	42,  // 133: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	43,  // 134: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	44,  // 135: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 136: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	45,  // 137: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 138: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	47,  // 139: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	53,  // 140: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	54,  // 141: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 142: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	55,  // 143: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	57,  // 144: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	26,  // 145: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	49,  // 146: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	60,  // 147: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	71,  // 148: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	72,  // 149: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	73,  // 150: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	74,  // 151: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 152: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	77,  // 153: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	79,  // 154: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	80,  // 155: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	81,  // 156: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	81,  // 157: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	81,  // 158: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	81,  // 159: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	81,  // 160: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	82,  // 161: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	86,  // 162: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	28,  // 163: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 164: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 165: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	30,  // 166: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 167: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	34,  // 168: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	34,  // 169: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	34,  // 170: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	34,  // 171: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 172: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 173: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 174: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	31,  // 175: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 176: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	23,  // 177: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	39,  // 178: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	66,  // 179: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	68,  // 180: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	25,  // 181: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 182: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	17,  // 183: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 184: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 185: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 186: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 187: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	46,  // 188: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 189: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	48,  // 190: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 191: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	34,  // 192: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 193: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	56,  // 194: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	58,  // 195: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 196: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	50,  // 197: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	63,  // 198: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	63,  // 199: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	59,  // 200: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	59,  // 201: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	59,  // 202: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	76,  // 203: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	78,  // 204: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	59,  // 205: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	59,  // 206: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	78,  // 207: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	84,  // 208: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	85,  // 209: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	59,  // 210: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	59,  // 211: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	59,  // 212: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	87,  // 213: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	163, // [163:214] is the sub-list for method output_type
+	112, // [112:163] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }

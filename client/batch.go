@@ -45,6 +45,8 @@ type Batch struct {
 	Progress func(outcome *api.Outcome, done, total int)
 	// found, if set, hears of each sandbox that a drain has begun on.
 	found func(id string)
+	// generations is as in api.BatchRequest.
+	generations map[string]uint64
 }
 
 // BatchError names the sandboxes that a batch failed for. The others are done.
@@ -89,20 +91,27 @@ func (c *Client) Destroy(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 
 // Resume does what Sandbox.Resume does for many. Only the handles in the batch
 // accept a new generation; any other handle still reports the loss.
+// One that another call has recovered first, and not as Salvaged says, fails once with api.SandboxLost.
 func (c *Client) Resume(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	b.generations = map[string]uint64{}
+	for _, s := range b.Sandboxes {
+		if seen := s.toRecover(b.Salvaged); seen != 0 {
+			b.generations[s.ID] = seen
+		}
+	}
 	return c.batch(ctx, c.Yard.Resume, b.telling((*Sandbox).resumed))
 }
 
-// telling returns a batch that also gives each of its handles the outcome, if that is a success.
-func (b Batch) telling(tell func(s *Sandbox, generation uint64, host string)) Batch {
+// telling returns a batch that also gives each of its handles its outcome.
+func (b Batch) telling(tell func(*Sandbox, *api.Outcome)) Batch {
 	handles := make(map[string]*Sandbox, len(b.Sandboxes))
 	for _, s := range b.Sandboxes {
 		handles[s.ID] = s
 	}
 	progress := b.Progress
 	b.Progress = func(o *api.Outcome, done, total int) {
-		if s := handles[o.Id]; s != nil && o.Failure == nil {
-			tell(s, o.Generation, o.Host)
+		if s := handles[o.Id]; s != nil {
+			tell(s, o)
 		}
 		if progress != nil {
 			progress(o, done, total)
@@ -115,8 +124,8 @@ func (b Batch) telling(tell func(s *Sandbox, generation uint64, host string)) Ba
 func (c *Client) Drain(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	undecided := map[string]bool{}
 	b.found = func(id string) { undecided[id] = true }
-	outcomes, err := c.follow(ctx, func(ctx context.Context, _ *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
-		return c.Yard.Drain(ctx, &api.DrainRequest{Host: b.Host})
+	outcomes, err := c.follow(ctx, func(ctx context.Context, req *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
+		return c.Yard.Drain(ctx, &api.DrainRequest{Host: b.Host, Key: req.Key})
 	}, b)
 	whole := &BatchError{}
 	if err != nil && (!errors.As(err, &whole) || api.KindOf(err) == api.Unavailable) {
@@ -160,6 +169,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 	req := &api.BatchRequest{
 		Key: NewKey(), Labels: b.Labels, Host: b.Host, Queue: duration(b.Queue), OrElsewhere: b.OrElsewhere, Avoid: b.Avoid,
 		Hold: b.Hold, Offload: b.Offload, OrFilesOnly: b.OrFilesOnly, AsACall: b.AsACall, Salvaged: b.Salvaged, Services: b.Services,
+		Generations: b.generations,
 	}
 	for _, s := range b.Sandboxes {
 		req.Ids = append(req.Ids, s.ID)

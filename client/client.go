@@ -28,6 +28,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
@@ -153,18 +155,35 @@ func (c *Client) Close() {
 // NewKey returns a fresh idempotency key.
 func NewKey() string { return rand.Text() }
 
-// Call repeats a raw unary call while it is unavailable:
+// withKey returns a copy of req that has a fresh key, if it takes one and has none.
+func withKey[Req any](req *Req) *Req {
+	m, ok := any(req).(interface {
+		proto.Message
+		GetKey() string
+	})
+	if !ok || req == nil || m.GetKey() != "" {
+		return req
+	}
+	keyed := proto.Clone(m).ProtoReflect()
+	keyed.Set(keyed.Descriptor().Fields().ByName("key"), protoreflect.ValueOfString(NewKey()))
+	return any(keyed.Interface()).(*Req)
+}
+
+// Call repeats a raw unary call while it is unavailable. It gives the request a key, if it has that field and has left it empty:
 //
 //	image, err := client.Call(ctx, c, c.Yard.GetImage, &api.GetRequest{Id: "base"})
 func Call[Req, Res any](ctx context.Context, c *Client, method func(context.Context, *Req) (*Res, error), req *Req) (*Res, error) {
 	var res *Res
 	// Only the sandbox knows whether these have happened, and a refusal to resume it does not ask.
 	_, changes := any(res).(*api.GuestResponse)
-	_, rollsBack := any(req).(*api.RollbackRequest)
-	tries := 0
+	switch any(req).(type) {
+	case *api.RollbackRequest, *api.UpdateRequest:
+		changes = true
+	}
+	req, tries := withKey(req), 0
 	err := c.retry(ctx, func(func()) (err error) {
 		res, err = method(ctx, req)
-		if tries++; tries > 1 && (changes || rollsBack) && api.KindOf(err) == api.Refused {
+		if tries++; tries > 1 && changes && api.KindOf(err) == api.Refused {
 			return api.Errorf(api.Unavailable, "an earlier try may have been carried out, and now %s", api.FailureOf(err).Message)
 		}
 		return err

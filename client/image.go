@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -38,12 +41,15 @@ func (c *Client) Import(ctx context.Context, first *api.ImportImageRequest, tar 
 
 // ImportFrom is Import that tries again while the cluster is unavailable, with a new tar from open each time. It closes each.
 func (c *Client) ImportFrom(ctx context.Context, open func() (*api.ImportImageRequest, io.ReadCloser, error)) (image *api.Image, err error) {
+	key := NewKey()
 	err = c.retry(ctx, func(func()) error {
 		first, tar, err := open()
 		if err != nil {
 			return localError{err}
 		}
 		defer tar.Close()
+		first = proto.CloneOf(first)
+		first.Key = cmp.Or(first.Key, key)
 		image, err = c.Import(ctx, first, localReader{tar})
 		return err
 	})

@@ -14,8 +14,10 @@ func (c *Client) HoldRun(ctx context.Context, name string, lease, keep time.Dura
 	if lease < time.Second {
 		return api.Errorf(api.Invalid, "a lease is at least a second")
 	}
+	req := &api.RenewRunRequest{Name: name, Lease: duration(lease), Keep: duration(keep)}
 	for {
-		_, err := Call(ctx, c, c.Yard.RenewRun, &api.RenewRunRequest{Name: name, Lease: duration(lease), Keep: duration(keep)})
+		var err error
+		req.Last, err = Call(ctx, c, c.Yard.RenewRun, req)
 		if err != nil && (api.KindOf(err) != api.Unavailable || errors.Is(err, errClosed)) {
 			return err
 		}

@@ -20,6 +20,8 @@ type Sandbox struct {
 	generation uint64
 	// heard says that a call has reported a loss since the generation last rose.
 	heard bool
+	// overtaken says that a resume has done so too, and so has told what the next one gives.
+	overtaken bool
 	// pausedIn is the generation that its last pause found.
 	pausedIn uint64
 	host     string
@@ -70,7 +72,9 @@ func (s *Sandbox) observe(generation uint64) {
 func (s *Sandbox) adopt(generation uint64, host string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heard = s.heard && generation <= s.generation
+	if generation > s.generation {
+		s.heard, s.overtaken = false, false
+	}
 	s.generation, s.host = max(s.generation, generation), host
 }
 
@@ -79,20 +83,34 @@ const restoreLeap = 1000
 
 // resumed is adopt, unless a restore of etcd may have undone a save, or a pause has saved a later generation, and no call
 // has said so. The next one then does.
-func (s *Sandbox) resumed(generation uint64, host string) {
+func (s *Sandbox) resumed(o *api.Outcome) {
+	generation := o.Generation
 	s.mu.Lock()
+	s.overtaken = s.overtaken || o.Failure.GetKind() == api.SandboxLost
 	news := s.generation != 0 && (generation > s.generation+restoreLeap || s.pausedIn > s.generation) && !s.heard
 	s.mu.Unlock()
 	if news {
 		generation = 0
 	}
-	s.adopt(generation, host)
+	if o.Failure == nil {
+		s.adopt(generation, o.Host)
+	}
 }
 
-func (s *Sandbox) paused(generation uint64, _ string) {
+// toRecover returns the generation whose loss a resume is to end, or zero if any state will do.
+func (s *Sandbox) toRecover(salvaged bool) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pausedIn = generation
+	if salvaged || s.heard && !s.overtaken {
+		return s.generation
+	}
+	return 0
+}
+
+func (s *Sandbox) paused(o *api.Outcome) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pausedIn = cmp.Or(o.Generation, s.pausedIn)
 }
 
 // noteLoss is given the error of a call that carried the generation.

@@ -42,10 +42,8 @@ type report func(...*api.Outcome)
 // A lister gives a page of the sandboxes that have some labels.
 type lister func(ctx context.Context, labels map[string]string, page string, limit int) ([]*ledger.Sandbox, string, error)
 
-// A reach says whether a batch by label includes the sandboxes that are made while it is under way.
-type reach bool
-
-const listedOnce, withLatecomers reach = false, true
+// The kinds of batch.
+const pausing, resuming, parking, destroying = ledger.Pausing, ledger.Resuming, "park", "destroy"
 
 // Pause implements Yard.
 func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
@@ -63,7 +61,7 @@ func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.
 		batch.Offload = req.Offload
 		return host.Park(ctx, batch)
 	}
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.onHosts(park), listedOnce, out.Send)
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.onHosts(park), parking, out.Send)
 }
 
 // Resume implements Yard.
@@ -72,7 +70,7 @@ func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connec
 		return err
 	}
 	ctx = phase.Begin(ctx)
-	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRoundFor(req), listedOnce, func(progress *api.Progress) error {
+	return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.resumeRoundFor(req), resuming, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			outcome.Timing = phase.Report(ctx, outcome.Timing)
 		}
@@ -83,7 +81,7 @@ func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connec
 // Destroy implements Yard.
 func (g *Gateway) Destroy(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
 	// An earlier try may have left tombstones, whose hosts have yet to confirm.
-	return g.runBatch(ctx, req, g.ledger.ListWithTombstones, g.destroyRound, withLatecomers, g.goneWillDo(out))
+	return g.runBatch(ctx, req, g.ledger.ListWithTombstones, g.destroyRound, destroying, g.goneWillDo(out))
 }
 
 // goneWillDo sends the progress of a batch that takes sandboxes off their hosts,
@@ -100,7 +98,7 @@ func (g *Gateway) goneWillDo(out *connect.ServerStream[api.Progress]) func(*api.
 	}
 }
 
-func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list lister, act round, reach reach, send func(*api.Progress) error) error {
+func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list lister, act round, kind string, send func(*api.Progress) error) error {
 	if (len(req.Ids) == 0) == (len(req.Labels) == 0) {
 		return invalid("name the sandboxes either by id or by label")
 	}
@@ -119,11 +117,11 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 	stream := keepAlive(send, &api.Progress{})
 	defer stream.close()
 
-	b := &batch{Gateway: g, req: req, act: act, send: stream.send, cancel: cancel}
+	b := &batch{Gateway: g, req: req, kind: kind, selection: g.ledger.Select(kind, req.Key, req.Labels), act: act, send: stream.send, cancel: cancel}
 	if ids := slices.Compact(slices.Sorted(slices.Values(req.Ids))); len(ids) > 0 {
 		b.total.Store(int64(len(ids)))
 		b.follow(ctx, ids, nil)
-	} else if err := b.allLabelled(ctx, list, reach); err != nil {
+	} else if err := b.allLabelled(ctx, list); err != nil {
 		return err
 	}
 	if b.total.Load() == 0 {
@@ -135,20 +133,37 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 // A batch is one call under way.
 type batch struct {
 	*Gateway
-	req    *api.BatchRequest
-	act    round
-	send   func(*api.Progress) error
-	cancel context.CancelCauseFunc
-	total  atomic.Int64
+	req       *api.BatchRequest
+	kind      string
+	selection ledger.Selection
+	act       round
+	send      func(*api.Progress) error
+	cancel    context.CancelCauseFunc
+	total     atomic.Int64
 }
 
-// allLabelled acts on the labels' sandboxes. With latecomers it ends only once a listing has found no new one.
-// From the first of those until then, forks with the labels wait.
-func (b *batch) allLabelled(ctx context.Context, list lister, reach reach) error {
-	seen, found := map[string]bool{}, func() {}
+// allLabelled acts on the labels' sandboxes. Its last listing follows the close of the selection, so no other try can find more.
+func (b *batch) allLabelled(ctx context.Context, list lister) error {
+	seen := map[string]bool{}
+	if b.kind == pausing || b.kind == destroying {
+		if err := b.withLatecomers(ctx, list, seen); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	closed := phase.Enter(ctx, phase.Etcd)
+	err := b.selection.Close(ctx)
+	if closed(); err != nil {
+		return err
+	}
+	return b.labelled(ctx, list, seen, func() {})
+}
+
+// withLatecomers ends only once a listing has found no new sandbox. From the first latecomer until then, forks with the labels wait.
+func (b *batch) withLatecomers(ctx context.Context, list lister, seen map[string]bool) error {
+	found := func() {}
 	for round := range maxRounds {
 		before, began := len(seen), time.Now()
-		if err := b.labelled(ctx, list, seen, found); err != nil || reach == listedOnce || len(seen) == before || ctx.Err() != nil {
+		if err := b.labelled(ctx, list, seen, found); err != nil || len(seen) == before || ctx.Err() != nil {
 			return err
 		}
 		if round == 0 {
@@ -169,11 +184,12 @@ func (b *batch) labelled(ctx context.Context, list lister, seen map[string]bool,
 	for page, size := "", firstWave; ; {
 		listed := phase.Enter(ctx, phase.Etcd)
 		found, next, err := list(ctx, b.req.Labels, page, size-len(wave))
-		listed()
-		if err != nil {
+		if err == nil {
+			found, err = b.selection.Keep(ctx, slices.DeleteFunc(slices.Clone(found), func(s *ledger.Sandbox) bool { return seen[s.ID] }))
+		}
+		if listed(); err != nil {
 			return err
 		}
-		found = slices.DeleteFunc(found, func(s *ledger.Sandbox) bool { return seen[s.ID] })
 		for _, s := range found {
 			seen[s.ID] = true
 			foundOne()
@@ -196,6 +212,7 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 	var moved []string
 	for n := 1; len(ids)+len(records) > 0 && ctx.Err() == nil; n++ {
 		report := func(outcomes ...*api.Outcome) {
+			b.noteFailures(ctx, outcomes)
 			mu.Lock()
 			defer mu.Unlock()
 			outcomes = slices.DeleteFunc(outcomes, func(o *api.Outcome) bool {
@@ -220,12 +237,15 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 		}
 		if len(ids) > 0 {
 			var err error
-			if records, err = b.named(ctx, ids, report); err != nil {
+			if records, err = b.named(ctx, ids, report); err == nil {
+				records, err = b.stillSelected(ctx, records, report)
+			}
+			if err != nil {
 				b.cancel(err)
 				return
 			}
 		}
-		b.act(ctx, b.req, records, report)
+		b.act(ctx, b.req, b.unlessFailed(records, report), report)
 		ids, records, moved = moved, nil, nil
 	}
 }
@@ -335,21 +355,25 @@ func (g *Gateway) onHosts(call hostCall) round {
 		for _, record := range s.paused {
 			outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation})
 		}
-		// As in read: a loss stands only if the record is unchanged after the fencing.
-		now, err := g.ledger.GetSandboxes(ctx, idsOf(s.lost))
-		for i, record := range s.lost {
-			switch {
-			case err != nil:
-				outcomes = append(outcomes, failed(record.ID, err))
-			case now[i] == nil || now[i].Rev != record.Rev:
-				outcomes = append(outcomes, failed(record.ID, api.Errorf(api.Moved, "it keeps moving")))
-			default:
-				outcomes = append(outcomes, failed(record.ID, record.Lost("its host is gone")))
-			}
-		}
-		report(outcomes...)
+		report(append(outcomes, g.losses(ctx, s.lost)...)...)
 		callHosts(ctx, s.live, call, req.Key, report)
 	}
+}
+
+// losses returns the outcomes of lost sandboxes. As in read, a loss stands only if the record is unchanged after the fencing.
+func (g *Gateway) losses(ctx context.Context, lost []*ledger.Sandbox) (outcomes []*api.Outcome) {
+	now, err := g.ledger.GetSandboxes(ctx, idsOf(lost))
+	for i, record := range lost {
+		switch {
+		case err != nil:
+			outcomes = append(outcomes, failed(record.ID, err))
+		case now[i] == nil || now[i].Rev != record.Rev:
+			outcomes = append(outcomes, failed(record.ID, api.Errorf(api.Moved, "it keeps moving")))
+		default:
+			outcomes = append(outcomes, failed(record.ID, record.Lost("its host is gone")))
+		}
+	}
+	return outcomes
 }
 
 // pauseRound also writes to the sandboxes that are paused already: its key, its hold, and that a client has now asked.
@@ -375,7 +399,7 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 		writing.Go(func() { report(g.commitPauses(ctx, commits)...) })
 	}
 	pause := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
-		batch.Hold, batch.Deadline = req.Hold, timeToPause(ctx, req)
+		batch.Hold, batch.Deadline, batch.Labels = req.Hold, timeToPause(ctx, req), req.Labels
 		return host.Pause(ctx, batch)
 	}
 	g.onHosts(pause)(ctx, req, others, report)

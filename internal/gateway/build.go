@@ -19,9 +19,17 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 		return nil, cmp.Or(in.Err(), invalid("the image has no name"))
 	}
 	req := in.Msg()
-	if err := cmp.Or(checkImageName(req.Name), checkNetwork(req.Network)); err != nil {
+	if err := checkNetwork(req.Network); err != nil {
 		return nil, err
 	}
+	return g.putImage(ctx, req.Name, req.Key, func(once string) (*api.Image, error) {
+		image, err := g.build(ctx, in, once)
+		return image, unlessCut(in, err)
+	})
+}
+
+func (g *Gateway) build(ctx context.Context, in *connect.ClientStream[api.BuildImageRequest], once string) (*api.Image, error) {
+	req := in.Msg()
 	dockerfile := cmp.Or(string(req.RawDockerfile), req.Dockerfile)
 	archive := &contextReader{in: in, unread: req.Tar}
 	files, err := builder.ContextFromTar(archive, dockerfile)
@@ -44,7 +52,7 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 		failure.Message += "\n" + strings.ToValidUTF8(log.String(), "\uFFFD")
 		return nil, failure.Err()
 	}
-	return g.builder.Publish(ctx, layer, req.Name)
+	return g.nameImage(ctx, &api.NameImageRequest{Name: req.Name, Snapshot: layer.Snapshot()}, once)
 }
 
 // contextReader reads the tar in a stream of requests.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -206,10 +207,15 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 		return invalid("name the host to drain")
 	}
 	hosts, err := g.hosts(ctx, req.Host)
-	if err != nil {
+	if err = cmp.Or(checkKey(req.Key), err); err != nil {
 		return err
 	}
-	newest := g.peer(hosts[len(hosts)-1])
+	newest, once := g.peer(hosts[len(hosts)-1]), ledger.Once("drain", req.Host, req.Key)
+	if first, err := g.ledger.AnswerOf(ctx, once); err != nil {
+		return err
+	} else if first != nil && first.Incarnation != string(newest.id) { // the host has started afresh since this call drained it
+		return out.Send(&api.Progress{})
+	}
 	var present *api.HostBatch
 	err = newest.do(ctx, func(ctx context.Context, p *peer) (err error) {
 		present, err = p.host.Drain(ctx, &api.HostBatch{Incarnation: string(p.id)})
@@ -220,14 +226,18 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 		return err
 	case present.Incarnation != "" && present.Incarnation != string(newest.id):
 		return api.Errorf(api.Unavailable, "host %s has started afresh", newest.name)
-	case len(present.Ids) == 0:
+	}
+	if _, err := g.ledger.Settle(ctx, once, &api.Answer{Incarnation: string(newest.id)}); err != nil {
+		return err
+	}
+	if len(present.Ids) == 0 {
 		return out.Send(&api.Progress{})
 	}
 	if err := out.Send(&api.Progress{Total: uint64(len(present.Ids)), Found: present.Ids}); err != nil {
 		return err
 	}
 	// Each is reported even if the host dies, as no later drain would name it.
-	return g.runBatch(ctx, &api.BatchRequest{Ids: present.Ids}, nil, g.drainRound(newest), listedOnce, g.goneWillDo(out))
+	return g.runBatch(ctx, &api.BatchRequest{Ids: present.Ids}, nil, g.drainRound(newest), pausing, g.goneWillDo(out))
 }
 
 // drainRound pauses only what is still on p.
@@ -281,8 +291,8 @@ func (g *Gateway) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 }
 
 // DeclareRestore implements Yard.
-func (g *Gateway) DeclareRestore(ctx context.Context, _ *api.DeclareRestoreRequest) (*api.Empty, error) {
-	return &api.Empty{}, g.ledger.DeclareRestore(ctx)
+func (g *Gateway) DeclareRestore(ctx context.Context, req *api.DeclareRestoreRequest) (*api.Empty, error) {
+	return g.onceDone(ctx, "declare restore", "", req.Key, func(once string) error { return g.ledger.DeclareRestore(ctx, once) })
 }
 
 // Diff implements Yard.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,23 +19,27 @@ const quickDestroy, quickDestroyEach, longestQuickDestroy = 250 * time.Milliseco
 
 // destroyRound leaves a tombstone for each sandbox that its host does not soon destroy. Such a sandbox counts
 // as destroyed only once that host has confirmed it, or is fenced.
-func (g *Gateway) destroyRound(ctx context.Context, _ *api.BatchRequest, records []*ledger.Sandbox, report report) {
-	ids := g.destroyIdle(ctx, records, report)
-	tombstones, err := g.ledger.Destroy(ctx, ids)
+func (g *Gateway) destroyRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
+	if len(req.Labels) == 0 { // a host kills before it looks at a record, whose labels may have changed
+		records = g.destroyIdle(ctx, records, report)
+	}
+	ids := idsOf(records)
+	tombstones, spared, err := g.ledger.Select(destroying, req.Key, req.Labels).Destroy(ctx, records)
 	if err != nil {
 		report(allFailed(ids, err)...)
 		return
 	}
+	report(allFailed(slices.Collect(maps.Keys(spared)), ledger.ErrNotFound)...)
 	waiting := map[string]bool{}
 	for _, record := range tombstones {
 		waiting[record.ID] = true
 	}
-	report(allFailed(slices.DeleteFunc(ids, func(id string) bool { return waiting[id] }), nil)...)
+	report(allFailed(slices.DeleteFunc(ids, func(id string) bool { return waiting[id] || spared[id] }), nil)...)
 	callHosts(ctx, g.sort(ctx, tombstones, report).live, apiconnect.HostClient.Destroy, "", report)
 }
 
 // destroyIdle has hosts end their idle sandboxes and delete the records, which takes etcd one write. It reports those, and returns the others.
-func (g *Gateway) destroyIdle(ctx context.Context, records []*ledger.Sandbox, report report) (left []string) {
+func (g *Gateway) destroyIdle(ctx context.Context, records []*ledger.Sandbox, report report) (left []*ledger.Sandbox) {
 	live := map[*peer][]string{}
 	for _, r := range records {
 		if owner, known := g.members.Get(r.Incarnation); known && !r.Destroyed && owner.Level >= level.Two && g.state(owner) == "live" {
@@ -60,7 +65,7 @@ func (g *Gateway) destroyIdle(ctx context.Context, records []*ledger.Sandbox, re
 		})
 	}
 	hosts.Wait()
-	return slices.DeleteFunc(idsOf(records), func(id string) bool { return gone[id] })
+	return slices.DeleteFunc(records, func(s *ledger.Sandbox) bool { return gone[s.ID] })
 }
 
 // destroyWhileQuick returns a call for one host, which is not made again once it has failed.

@@ -96,7 +96,7 @@ func TestABatchByLabelPassesOverWhatIsDestroyedMeanwhile(t *testing.T) {
 		return stale, "", nil
 	}
 	var outcomes []*api.Outcome
-	err := y.gateway.runBatch(ctx, &api.BatchRequest{Labels: run, Hold: true}, list, y.gateway.pauseRound, listedOnce, func(p *api.Progress) error {
+	err := y.gateway.runBatch(ctx, &api.BatchRequest{Labels: run, Hold: true}, list, y.gateway.pauseRound, pausing, func(p *api.Progress) error {
 		outcomes = append(outcomes, p.Outcomes...)
 		return nil
 	})

@@ -167,7 +167,7 @@ func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, err
 		if err != nil {
 			return source{}, err
 		}
-		return source{image, inherit(image.Spec, &api.Spec{Image: name}), nil, wish{needs: image.Needs, host: req.Host}}, nil
+		return source{image, inherit(image.SpecToStart(), &api.Spec{Image: name}), nil, wish{needs: image.Needs, host: req.Host}}, nil
 	}
 	if req.GetSnapshot() == "" {
 		return source{}, invalid("name a snapshot or an image to start from")
@@ -401,7 +401,7 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 		} else if !gone {
 			return nil, api.Errorf(api.Unavailable, "a later try with this key has taken the fork over")
 		}
-		if err := g.runBatch(ctx, &api.BatchRequest{Ids: idsOf(children)}, nil, g.destroyRound, listedOnce, func(*api.Progress) error { return nil }); err != nil {
+		if err := g.runBatch(ctx, &api.BatchRequest{Ids: idsOf(children)}, nil, g.destroyRound, destroying, func(*api.Progress) error { return nil }); err != nil {
 			slog.Warn("the janitor will have to end the children of a failed fork", "error", err)
 		}
 	}

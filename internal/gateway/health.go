@@ -133,10 +133,12 @@ func (g *Gateway) ForgetHost(ctx context.Context, req *api.GetRequest) (*api.Emp
 	if req.Id == "" || len(req.Id) > maxKeySize {
 		return nil, invalid("name the host to forget")
 	}
-	if _, err := g.hosts(ctx, req.Id); err == nil {
-		return nil, invalid("host %s is still running, or has not yet been fenced", req.Id)
-	} else if api.KindOf(err) != api.NotFound {
-		return nil, err
-	}
-	return &api.Empty{}, g.ledger.ForgetHost(ctx, req.Id)
+	return g.onceDone(ctx, "forget host", req.Id, req.Key, func(once string) error {
+		if _, err := g.hosts(ctx, req.Id); err == nil {
+			return invalid("host %s is still running, or has not yet been fenced", req.Id)
+		} else if api.KindOf(err) != api.NotFound {
+			return err
+		}
+		return g.ledger.ForgetHost(ctx, req.Id, once)
+	})
 }

@@ -31,7 +31,7 @@ func TestAPauseByLabelEndsAlthoughForksKeepComing(t *testing.T) {
 		}
 		return y.ledger.ListSandboxes(listing, labels, page, limit)
 	}
-	if err := y.gateway.runBatch(ctx, &api.BatchRequest{Labels: run}, list, y.gateway.pauseRound, withLatecomers, func(*api.Progress) error { return nil }); err != nil {
+	if err := y.gateway.runBatch(ctx, &api.BatchRequest{Labels: run}, list, y.gateway.pauseRound, pausing, func(*api.Progress) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -22,7 +22,7 @@ var (
 // pauseInTime runs a pause. If that has a deadline, it stops the work shortly before, and reports the rest from their records.
 func (g *Gateway) pauseInTime(ctx context.Context, req *api.BatchRequest, send func(*api.Progress) error) error {
 	if req.Deadline == nil {
-		return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.pauseRound, withLatecomers, send)
+		return g.runBatch(ctx, req, g.ledger.ListSandboxes, g.pauseRound, pausing, send)
 	}
 	within := req.Deadline.AsDuration()
 	if !req.Deadline.IsValid() || within <= 0 {
@@ -41,7 +41,7 @@ func (g *Gateway) pauseInTime(ctx context.Context, req *api.BatchRequest, send f
 		found = append(found, idsOf(records)...)
 		return records, next, err
 	}
-	err := g.runBatch(working, req, list, g.pauseRound, withLatecomers, func(progress *api.Progress) error {
+	err := g.runBatch(working, req, list, g.pauseRound, pausing, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
 			decided[outcome.Id] = outcome.Failure.GetKind() != api.Unavailable
 		}
@@ -95,13 +95,23 @@ func (g *Gateway) undecided(ctx context.Context, req *api.BatchRequest, decided 
 		}
 		return rest, nil
 	}
+	selection := g.ledger.Select(pausing, req.Key, req.Labels)
+	if err := selection.Close(ctx); err != nil {
+		return nil, err
+	}
 	for page := ""; ; {
 		records, next, err := g.ledger.ListSandboxes(ctx, req.Labels, page, largestWave)
+		if err == nil {
+			records, err = selection.Keep(ctx, slices.DeleteFunc(records, func(s *ledger.Sandbox) bool { return decided[s.ID] }))
+		}
+		if err != nil {
+			return rest, err
+		}
 		for _, record := range records {
 			add(record.ID, record)
 		}
-		if page = next; err != nil || page == "" {
-			return rest, err
+		if page = next; page == "" {
+			return rest, nil
 		}
 	}
 }

@@ -24,9 +24,8 @@ type wish struct {
 	count int
 	// orFilesOnly is passed on to the host that starts them. Any host will do then, if none meets their needs.
 	orFilesOnly bool
-	// salvaged and services are passed on too.
-	salvaged bool
-	services map[string]*api.Service
+	// resume is the call that asks for them, if it is one. Hosts are told what else it says.
+	resume *api.BatchRequest
 	// parent is their snapshot, if any; needs is what its CPU and kernel must offer.
 	parent, needs string
 	// limits are those of each.

@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"slices"
 	"strings"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -269,125 +266,22 @@ func (g *Gateway) ListSnapshots(ctx context.Context, req *api.ListRequest) (*api
 
 // DeleteSnapshot implements Yard.
 func (g *Gateway) DeleteSnapshot(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
-	return g.delete(ctx, func() (ledger.Record, error) { return g.snapshot(ctx, req.Id) })
+	return g.delete(ctx, "snapshot", req, func() (ledger.Record, error) { return g.snapshot(ctx, req.Id) })
 }
 
-// DeleteImage implements Yard.
-func (g *Gateway) DeleteImage(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
-	return g.delete(ctx, func() (ledger.Record, error) { return g.image(ctx, req.Id) })
-}
-
-func (g *Gateway) delete(ctx context.Context, read func() (ledger.Record, error)) (*api.Empty, error) {
-	for {
-		record, err := read()
-		if api.KindOf(err) == api.NotFound {
-			return &api.Empty{}, nil
-		}
-		if err == nil {
-			err = g.ledger.Commit(ctx, ledger.Commit{Delete: []ledger.Record{record}})
-		}
-		if !errors.Is(err, ledger.ErrConflict) {
-			return &api.Empty{}, err
-		}
-	}
-}
-
-func (g *Gateway) image(ctx context.Context, name string) (*ledger.Image, error) {
-	if checkImageName(name) != nil {
-		return nil, api.Errorf(api.NotFound, "there is no image %.80q", name)
-	}
-	record, err := g.ledger.GetImage(ctx, name)
-	return record, orNotFound(err, "image", name)
-}
-
-// GetImage implements Yard.
-func (g *Gateway) GetImage(ctx context.Context, req *api.GetRequest) (*api.Image, error) {
-	record, err := g.image(ctx, req.Id)
-	if err != nil {
-		return nil, err
-	}
-	return record.API(), nil
-}
-
-// ListImages implements Yard.
-func (g *Gateway) ListImages(ctx context.Context, req *api.ListImagesRequest) (*api.ListImagesResponse, error) {
-	records, err := g.ledger.ListImagesWithPrefix(ctx, req.Prefix)
-	res := &api.ListImagesResponse{}
-	for _, record := range records {
-		res.Images = append(res.Images, record.API())
-	}
-	return res, err
-}
-
-// NameImage implements Yard.
-func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*api.Image, error) {
-	if err := cmp.Or(checkImageName(req.Name), g.ledger.CheckSpace()); err != nil {
-		return nil, err
-	}
-	for {
-		image, err := g.ledger.ImageToReplace(ctx, req.Name)
-		if err != nil {
-			return nil, err
-		}
-		var holder ledger.Record
-		if req.Image == "" {
-			snap, err := g.snapshot(ctx, req.Snapshot)
-			if err != nil {
-				return nil, err
+func (g *Gateway) delete(ctx context.Context, kind string, req *api.GetRequest, read func() (ledger.Record, error)) (*api.Empty, error) {
+	return g.onceDone(ctx, "delete "+kind, req.Id, req.Key, func(once string) error {
+		for {
+			record, err := read()
+			if api.KindOf(err) == api.NotFound {
+				return nil
 			}
-			holder = snap
-			image.Spec, image.LogicalBytes, image.Root, image.Needs, image.Manifest = snap.Spec, snap.LogicalBytes, snap.Root, snap.Needs, ""
-		} else {
-			other, err := g.image(ctx, req.Image)
-			if err != nil {
-				return nil, err
+			if err == nil {
+				err = g.ledger.Commit(ctx, ledger.Commit{Once: once, Delete: []ledger.Record{record}})
 			}
-			if other.Name == image.Name {
-				return other.API(), nil
+			if !errors.Is(err, ledger.ErrConflict) {
+				return err
 			}
-			holder = other
-			image.Spec, image.LogicalBytes, image.Root, image.Needs, image.Manifest = other.Spec, other.LogicalBytes, other.Root, other.Needs, other.Manifest
 		}
-		err = g.ledger.Commit(ctx, ledger.Commit{Holders: []ledger.Record{holder}, Put: []ledger.Record{image}})
-		if !errors.Is(err, ledger.ErrConflict) {
-			return image.API(), err
-		}
-	}
-}
-
-// ImportImage implements Yard, by handing the archive to a host.
-func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.ImportImageRequest]) (image *api.Image, err error) {
-	if !in.Receive() {
-		return nil, cmp.Or(in.Err(), invalid("the image has no name"))
-	}
-	if err := cmp.Or(checkImageName(in.Msg().Name), checkSpec(in.Msg().Spec), checkManifest(in.Msg().Manifest)); err != nil {
-		return nil, err
-	}
-	hosts, err := g.place(ctx, wish{})
-	if err != nil {
-		return nil, err
-	}
-	host, _ := hosts.offer()
-	err = g.peer(host).do(ctx, func(ctx context.Context, p *peer) error {
-		ctx, abort := context.WithCancel(ctx)
-		defer abort()
-		out, err := p.host.ImportImage(ctx)
-		if err != nil {
-			return err
-		}
-		for err = out.Send(in.Msg()); err == nil && in.Receive(); {
-			err = out.Send(in.Msg())
-		}
-		if errors.Is(err, io.EOF) { // the host has answered early
-			err = nil
-		}
-		if err = cmp.Or(in.Err(), err); err != nil {
-			abort() // half an archive must not look like a whole one
-			_, _ = out.CloseAndReceive()
-			return err
-		}
-		image, err = out.CloseAndReceive()
-		return err
 	})
-	return image, err
 }

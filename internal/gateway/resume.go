@@ -38,8 +38,8 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	all.SetLimit(4 * fanOut)
 	all.Go(func() error {
 		resume := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
-			batch.OrFilesOnly, batch.Services = req.OrFilesOnly, req.Services
-			return host.Resume(ctx, batch)
+			batch.OrFilesOnly = req.OrFilesOnly
+			return host.Resume(ctx, asAskedBy(req, batch))
 		}
 		callHosts(ctx, s.live, resume, liveKey, func(outcomes ...*api.Outcome) {
 			g.sendOnIfPaused(ctx, outcomes)
@@ -48,14 +48,35 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 		return nil
 	})
 	deadline := time.Now().Add(req.Queue.AsDuration())
-	for _, siblings := range families(slices.Concat(s.paused, s.lost, givenUp)) {
+	// A loss since an earlier try has resumed it is news to the caller, and may be later than the call's answer.
+	var lostAgain []*ledger.Sandbox
+	absent := slices.DeleteFunc(slices.Concat(s.paused, s.lost, givenUp), func(record *ledger.Sandbox) bool {
+		again := !record.Paused() && record.ResumedBy(req.Key)
+		if again {
+			lostAgain = append(lostAgain, record)
+		}
+		return again
+	})
+	report(g.losses(ctx, lostAgain)...)
+	for _, siblings := range families(absent) {
 		all.Go(func() error {
-			w := wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid, orFilesOnly: req.OrFilesOnly, salvaged: req.Salvaged, services: req.Services}
+			w := wish{host: req.Host, orElsewhere: req.OrElsewhere, avoid: req.Avoid, orFilesOnly: req.OrFilesOnly, resume: req}
 			report(g.resumeGroup(ctx, siblings, w, req.Key, true, deadline)...)
 			return nil
 		})
 	}
 	_ = all.Wait() // failures were reported
+}
+
+// asAskedBy adds to batch what a client's resume says of its sandboxes. req may be nil.
+func asAskedBy(req *api.BatchRequest, batch *api.HostBatch) *api.HostBatch {
+	batch.Salvaged, batch.Services, batch.Labels, batch.Generations = req.GetSalvaged(), req.GetServices(), req.GetLabels(), map[string]uint64{}
+	for _, id := range batch.Ids {
+		if seen := req.GetGenerations()[id]; seen != 0 {
+			batch.Generations[id] = seen
+		}
+	}
+	return batch
 }
 
 // sendOnIfPaused gives another round to sandboxes that their host has refused
@@ -110,7 +131,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 	if err := g.ledger.CheckRewrite(records...); err != nil {
 		return allFailed(ids, err)
 	}
-	if w.salvaged && g.ledger.Level() < level.Two { // an older host would return to the last save instead
+	if w.resume.GetSalvaged() && g.ledger.Level() < level.Two { // an older host would return to the last save instead
 		return allFailed(ids, invalid("no files are salvaged until the cluster's level has been raised"))
 	}
 	w.count, w.parent, w.needs, w.packs = len(ids), records[0].Parent, records[0].Needs, ownPacks(records[0].Root)
@@ -132,11 +153,11 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		if lost >= 0 && on.mostBusy > 0 && !p.canTake(ctx, records[lost]) {
 			return tooBusy(slowBusy * on.mostBusy)
 		}
-		res, err := p.host.Resume(ctx, &api.HostBatch{
+		res, err := p.host.Resume(ctx, asAskedBy(w.resume, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly, Salvaged: w.salvaged, Services: w.services,
+			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly,
 			Copies: g.members.CopiesFor(p.id, records),
-		})
+		}))
 		chosen, outcomes = p, res.GetOutcomes()
 		return err
 	})

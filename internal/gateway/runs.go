@@ -3,9 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 // defaultKeep outlasts a preemption over a weekend.
@@ -24,12 +26,16 @@ func (g *Gateway) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.
 	if req.Keep != nil {
 		keep = req.Keep.AsDuration()
 	}
-	return &api.Renewal{}, g.ledger.RenewRun(ctx, req.Name, req.Lease.AsDuration(), keep)
+	answer, err := g.once(ctx, "renew run", req.Name, req.Key, func(once string) (*api.Answer, error) {
+		renewal, err := g.ledger.RenewRun(ctx, req.Name, req.Lease.AsDuration(), keep, req.Last, once)
+		return &api.Answer{Renewal: renewal}, err
+	})
+	return answer.GetRenewal(), err
 }
 
 // ForgetRun implements Yard.
 func (g *Gateway) ForgetRun(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
-	return &api.Empty{}, g.ledger.ForgetRun(ctx, req.Id)
+	return g.onceDone(ctx, "forget run", req.Id, req.Key, func(once string) error { return g.ledger.ForgetRun(ctx, req.Id, once) })
 }
 
 // DeleteSnapshots implements Yard.
@@ -37,9 +43,9 @@ func (g *Gateway) DeleteSnapshots(ctx context.Context, req *api.DeleteSnapshotsR
 	if len(req.Labels) == 0 {
 		return nil, invalid("name the snapshots by label")
 	}
-	if err := checkLabels(req.Labels); err != nil {
+	if err := cmp.Or(checkKey(req.Key), checkLabels(req.Labels)); err != nil {
 		return nil, err
 	}
-	more, err := g.ledger.DeleteSnapshots(ctx, req.Labels)
+	more, err := g.ledger.DeleteSnapshots(ctx, req.Labels, ledger.Once("delete snapshots", fmt.Sprintf("%q", req.Labels), req.Key))
 	return &api.DeleteSnapshotsResponse{More: more}, err
 }

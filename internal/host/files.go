@@ -106,6 +106,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 		return nil, err
 	}
 	name, spec, ifAbsent, pulled := in.Msg().Name, in.Msg().Spec, in.Msg().IfAbsent, in.Msg().Manifest
+	once := ledger.Once(ledger.PutImage, name, in.Msg().Key)
 	defer h.governor.Remeasure(ctx) // the create that follows must not be refused for scratch that has gone
 	writer := h.scratch.NewWriter()
 	defer writer.Close()
@@ -150,11 +151,17 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 		}
 		record.Spec, record.Root, record.Needs, record.LogicalBytes = spec, saved.Root, "", uint64(manifest.DataBytes())
 		record.Manifest = pulled
-		if err = h.commit(ledger.Commit{Upload: up.ID(), Holders: chains.holders(), Put: []ledger.Record{record}}); err == nil {
+		answer := &api.Answer{Image: record.API()}
+		if err = h.commit(ledger.Commit{Once: once, Answer: answer, Upload: up.ID(), Holders: chains.holders(), Put: []ledger.Record{record}}); err == nil {
 			chains.publish(up)
-			return record.API(), nil
+			return answer.Image, nil
 		} else if errors.Is(err, ledger.ErrConflict) {
 			err = chains.checkBase(ctx)
+		}
+	}
+	if errors.Is(err, ledger.ErrRepeated) {
+		if first, _ := h.ledger.AnswerOf(ctx, once); first != nil { // or else the call is undecided
+			return first.Image, first.Failure.Err()
 		}
 	}
 	return nil, err

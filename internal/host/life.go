@@ -175,7 +175,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 		h.prefetchResumedLocked(claimed)
 		fit, done := h.whileFit(req.Elsewhere)
 		defer done()
-		return h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
+		outcomes := h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
 			err, tried := claimed[b]
 			if err != nil || tried && b.record.Paused() {
 				return err
@@ -184,7 +184,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.failLocked(b, in.LostMemory())
 				return errMoved // the gateway then finds it lost, and recovers it
 			}
-			if err := h.moveServicesLocked(b, req.Services); err != nil {
+			if err := h.moveServicesLocked(b, req); err != nil {
 				return err
 			}
 			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
@@ -211,8 +211,19 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				})
 			}
 			return err
-		}), nil
+		})
+		for i, b := range boxes {
+			warnUnsalvaged(outcomes[i], b.record, req)
+		}
+		return outcomes, nil
 	}, claimable(req)...)
+}
+
+// warnUnsalvaged is for a caller that has not said which loss it means, and so cannot be refused.
+func warnUnsalvaged(outcome *api.Outcome, record *ledger.Sandbox, req *api.HostBatch) {
+	if req.Salvaged && len(req.Labels) == 0 && req.Generations[outcome.Id] == 0 && outcome.Generation > 1 && !record.Saved.GetFilesOnly() {
+		outcome.Warnings = append(slices.Clip(outcome.Warnings), "it was not lost, or had been recovered already, so it may lack its salvaged files")
+	}
 }
 
 // prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.
@@ -247,11 +258,24 @@ func (h *Host) claimLocked(ctx context.Context, boxes []*box, req *api.HostBatch
 			h.failLocked(b, in.Err())
 		}
 		r := b.record
-		if r == nil || r.Destroyed || r.Incarnation == h.self.ID && r.Failed == nil || !r.Paused() && !req.Recover {
+		if r == nil || r.Destroyed {
 			continue
 		}
-		if r.Paused() && r.ResumedBy(req.Key) { // it has been paused again since
-			results[b] = nil
+		if err := cmp.Or(r.Declines(ledger.Resuming, req.Key, nil), r.CheckRecovery(req)); err != nil {
+			results[b] = err
+			continue
+		}
+		if r.Incarnation == h.self.ID && r.Failed == nil || !r.Paused() && !req.Recover {
+			continue
+		}
+		if r.ResumedBy(req.Key) { // it has been paused again since, or the gateway will find it lost again
+			if results[b] = nil; !r.Paused() {
+				results[b] = errMoved
+			}
+			continue
+		}
+		if r.Declines(ledger.Resuming, req.Key, req.Labels) != nil { // a running one's copy, above, may have old labels
+			results[b] = errMoved
 			continue
 		}
 		if r.Paused() && (r.OnHold || r.FromBackup) && !req.Recover { // the gateway read the record before that
@@ -325,20 +349,18 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 		if err := h.ownLocked(b); err != nil {
 			return err
 		}
-		if b.record.LastKey != req.Target.Key {
-			if err := b.record.Check(req.Target.Generation); err != nil {
-				return err
+		var err error
+		if b.record.RolledBackBy(req.Target.Key) {
+			res.Generation, err = h.generationMadeBy(ctx, b.record, req.Target)
+		} else if err = b.record.Check(req.Target.Generation); err == nil {
+			if err = h.rollbackLocked(ctx, b, req); err == nil {
+				res.Generation = b.record.Generation
+			} else if errors.Is(err, ledger.ErrRepeated) { // the record has had too many keys since
+				res.Generation, err = h.generationMadeBy(ctx, b.record, req.Target)
 			}
 		}
-		repeat := b.record.RolledBackBy(req.Target.Key)
-		if !repeat {
-			if err := h.rollbackLocked(ctx, b, req); err != nil {
-				return err
-			}
-		}
-		res.Generation = b.record.Generation
-		if repeat && req.Target.Generation != 0 { // a loss since then is still news to the caller
-			res.Generation = min(res.Generation, req.Target.Generation+1)
+		if err != nil {
+			return err
 		}
 		// It has happened, so it cannot be refused. The next call tries to start it again.
 		if err := h.ensureLocked(ctx, b); api.KindOf(err) != api.Refused {
@@ -350,6 +372,15 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 		return nil, err
 	}
 	return res, h.mayAnswer(ctx)
+}
+
+// generationMadeBy answers the repeat of a rollback. Whatever has happened since is still news to a caller that has a generation.
+func (h *Host) generationMadeBy(ctx context.Context, record *ledger.Sandbox, target *api.Target) (uint64, error) {
+	first, err := h.ledger.AnswerOf(ctx, ledger.OnceFor("rollback", target))
+	if made := first.GetGeneration(); err != nil || made != 0 && (target.Generation == made-1 || target.Generation == made) {
+		return made, err
+	}
+	return record.Generation, record.Check(target.Generation)
 }
 
 func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequest) error {
@@ -370,7 +401,8 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 				return ledger.Commit{}, err
 			}
 			next.Rollback(snap, req.Target.Key)
-			return ledger.Commit{Holders: []ledger.Record{snap}}, nil
+			made := &api.Answer{Generation: next.Generation}
+			return ledger.Commit{Once: ledger.OnceFor("rollback", req.Target), Answer: made, Holders: []ledger.Record{snap}}, nil
 		})
 	}
 	if b.live.Store(old); err == nil {

@@ -28,6 +28,8 @@ const (
 // pause says how to pause.
 type pause struct {
 	key string
+	// labels are those that the call names.
+	labels map[string]string
 	// displaces says that no client has asked for it.
 	displaces bool
 	// hold says that only an explicit resume ends it.
@@ -40,7 +42,7 @@ type pause struct {
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseInTime(ctx, req, pause{key: req.Key, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
+	return &api.HostOutcomes{Outcomes: h.pauseInTime(ctx, req, pause{key: req.Key, labels: req.Labels, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -65,7 +66,7 @@ func (h *Host) commitTogetherLocked(saves []*stopped, up *save.Upload, how pause
 // asPaused returns the edit of s's record that pauses it.
 func (s *stopped) asPaused(up *save.Upload, how pause) func(*ledger.Sandbox) (ledger.Commit, error) {
 	return func(next *ledger.Sandbox) (ledger.Commit, error) {
-		if err := how.checkDue(next); err != nil {
+		if err := cmp.Or(how.checkDue(next), next.Declines(ledger.Pausing, how.key, how.labels)); err != nil {
 			return ledger.Commit{}, err
 		}
 		if s.capture != nil { // else it never started, so its saved state is all that it has

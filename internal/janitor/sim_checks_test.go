@@ -203,7 +203,7 @@ func (w *world) checkTheEnd() {
 	members := l.NewPeers()
 	check(t, members.Refresh(ctx))
 	for _, name := range members.Missing() {
-		check(t, l.ForgetHost(ctx, name))
+		check(t, l.ForgetHost(ctx, name, ""))
 	}
 	for _, p := range must(w.etcd.Txn(ctx, kv.Txn{Then: []kv.Op{kv.Prefix("fy/")}})).Replies[0].Pairs {
 		bar := strings.HasPrefix(p.Key, "fy/m/ ") // it keeps builds of level 1 out, for good

@@ -37,7 +37,7 @@ func TestARestoreOutlastsAHostThatItHasForgotten(t *testing.T) {
 		_, forgotten, err := enrol(t, etcd, store)
 		check(t, errors.Join(err, forgotten.Extend(ctx)))
 
-		check(t, newJanitor(t, backup, store).ledger.DeclareRestore(ctx))
+		check(t, newJanitor(t, backup, store).ledger.DeclareRestore(ctx, ""))
 		for _, want := range []time.Duration{ledger.FenceDelay(ledger.DefaultTerm), 0} { // only the first has to wait
 			_, fresh, err := enrol(t, backup, store)
 			began := time.Now()

@@ -47,6 +47,8 @@ type Commit struct {
 	Witness bool
 	// Once, if set, is a name from DeriveID. For KeyMemory, any other commit with it fails with ErrRepeated.
 	Once string
+	// Answer, if set, is remembered with it.
+	Answer *api.Answer
 	// Holders are not changed, but lend their packs.
 	Holders []Record
 	// Put writes records, and creates snapshots and images whose Rev is zero.
@@ -61,20 +63,6 @@ type Commit struct {
 // with a context that lasts as long as the incarnation the outcome is definite.
 func (l *Ledger) Commit(ctx context.Context, c Commit) error {
 	return l.CommitEach(ctx, []Commit{c})[0]
-}
-
-// Spent reports whether a commit with that Once has been made.
-func (l *Ledger) Spent(ctx context.Context, once string) (bool, error) {
-	reply, err := l.readOne(ctx, kv.Get(spentPrefix+once))
-	return len(reply.Pairs) > 0, err
-}
-
-// OnceFor returns the Once of a call of that kind, which is empty if the call has no key.
-func OnceFor(kind string, target *api.Target) string {
-	if target.GetKey() == "" {
-		return ""
-	}
-	return DeriveID(kind, target.Sandbox, target.Key)
 }
 
 // CommitEach applies any number of commits in few transactions and no set order,
@@ -149,11 +137,7 @@ func (c *Commit) change() (*change, error) {
 			ch.delete(uploadKey(c.By.ID, c.Upload))
 		}
 	}
-	if c.Once != "" {
-		ch.require(kv.Absent(spentPrefix+c.Once), ErrRepeated)
-		ch.put(spentPrefix+c.Once, nil)
-		ch.put(spentExpiryPrefix+timeKey(time.Now().Add(KeyMemory))+c.Once, nil)
-	}
+	ch.spend(c.Once, c.Answer)
 	held := map[pack.ID]bool{}
 	for _, r := range slices.Concat(c.Put, c.Delete, c.Holders) {
 		ch.requireUnchanged(r)

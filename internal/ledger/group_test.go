@@ -218,7 +218,7 @@ func TestOnlyARenewalLengthensAMembersLife(t *testing.T) {
 func TestARestoreRaisesEveryMembersGeneration(t *testing.T) {
 	f := setUpOn(t, kvtest.New())
 	children := f.fork(3, Sandbox{Incarnation: f.a.ID})
-	wantErr(t, "declaring", f.DeclareRestore(f.ctx), nil)
+	wantErr(t, "declaring", f.DeclareRestore(f.ctx, ""), nil)
 	for i, s := range must(f.GetSandboxes(f.ctx, ids(children))) {
 		if s.Generation == 1 || !s.FromBackup {
 			t.Errorf("%#v", s)

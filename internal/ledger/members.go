@@ -227,7 +227,7 @@ func (inc *Incarnation) remembered() []kv.Cmp {
 // forgotten is the error when remembered does not hold. If inc still has its beat, etcd was restored.
 func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, beat kv.Pair) (err error) {
 	if beat.Rev != 0 {
-		err = l.declareRestored(ctx, 0, kv.Exists(beat.Key))
+		err = l.declareRestored(ctx, 0, kv.Exists(beat.Key), "")
 	}
 	return errors.Join(&DeadError{inc.ID}, err)
 }

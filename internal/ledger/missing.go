@@ -21,9 +21,10 @@ func noteMissing(ch *change, s Status, members []Status) {
 	}
 }
 
-// ForgetHost stops reporting a host as missing. It succeeds for one that is not.
-func (l *Ledger) ForgetHost(ctx context.Context, name string) error {
+// ForgetHost stops reporting a host as missing. It succeeds for one that is not. once is as in Commit.
+func (l *Ledger) ForgetHost(ctx context.Context, name, once string) error {
 	ch := &change{hints: []string{rosterKey}}
+	ch.spend(once, nil)
 	ch.delete(missingPrefix + name)
 	_, err := l.apply(ctx, ch)
 	return err

@@ -253,9 +253,20 @@ type Image struct {
 	was *Image
 }
 
+// SpecToStart is what i's sandboxes begin with. What they may reach is for their creator to say, whatever an earlier release has stored.
+func (i *Image) SpecToStart() *api.Spec {
+	spec := proto.CloneOf(i.Spec)
+	if spec != nil {
+		if spec.Services = nil; spec.Network != nil {
+			spec.Network = &api.Network{}
+		}
+	}
+	return spec
+}
+
 // API describes i to clients.
 func (i *Image) API() *api.Image {
-	return &api.Image{Name: i.Name, Digest: i.Root.Digest().String(), Spec: i.Spec, Created: timestamp(i.Created), LogicalBytes: i.LogicalBytes, Manifest: i.Manifest}
+	return &api.Image{Name: i.Name, Digest: i.Root.Digest().String(), Spec: i.SpecToStart(), Created: timestamp(i.Created), LogicalBytes: i.LogicalBytes, Manifest: i.Manifest}
 }
 
 func (i *Image) String() string      { return "image " + i.Name }

@@ -55,12 +55,14 @@ func (s *Sandbox) remembers(kind, key string) bool {
 	return slices.ContainsFunc(s.earlierKeys, func(entry string) bool { return strings.HasPrefix(entry, name) })
 }
 
-// remember adds an entry, which is a name and a time.
-func (s *Sandbox) remember(kind, key string) {
+func (s *Sandbox) remember(kind, key string) { s.rememberWith(kind, key, "") }
+
+// rememberWith adds an entry, which is a name, a time and a note.
+func (s *Sandbox) rememberWith(kind, key, note string) {
 	if key == "" {
 		return
 	}
-	kept := slices.Concat(s.earlierKeys, []string{DeriveID(kind, key) + timeKey(time.Now())})
+	kept := slices.Concat(s.earlierKeys, []string{DeriveID(kind, key) + timeKey(time.Now()) + note})
 	for len(kept) > mostEarlierKeys || len(kept) > leastEarlierKeys && time.Since(timeIn(suffix(kept[0], "", nameLen), "")) > KeyMemory {
 		kept = kept[1:]
 	}

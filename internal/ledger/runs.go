@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -51,21 +53,55 @@ func (l *Ledger) Runs(ctx context.Context) ([]Run, error) {
 	return decodeAll(reply.Pairs, decodeRun)
 }
 
-// RenewRun begins or renews a lease.
-func (l *Ledger) RenewRun(ctx context.Context, name string, lease, keep time.Duration) error {
-	return l.setRun(ctx, name, &recordpb.Run{Name: name, Renewed: encodeTime(time.Now()), LeaseNs: int64(lease), KeepNs: int64(keep)})
+// RenewRun begins or renews a caller's lease. The run lasts as long as any of its trainers has asked, so a caller can shorten only
+// its own part: last, the answer to its renewal before, says what is the others', unless the run has been written since. once is as in Commit.
+func (l *Ledger) RenewRun(ctx context.Context, name string, lease, keep time.Duration, last *api.Renewal, once string) (*api.Renewal, error) {
+	var renewal *api.Renewal
+	err := l.setRun(ctx, name, func(was Run, ch *change) *recordpb.Run {
+		now := decodeTime(encodeTime(time.Now()))
+		renewal = &api.Renewal{At: timestamppb.New(now)}
+		switch renewed := decodeTime(was.record.Renewed); {
+		case was.Rev == 0:
+		case last != nil && last.At.AsTime().Equal(renewed):
+			renewal.OthersLapse, renewal.OthersEnd = last.OthersLapse, last.OthersEnd
+		default:
+			if renewed.After(now) { // by another gateway's clock
+				renewed = now
+			}
+			lapse := renewed.Add(time.Duration(was.record.LeaseNs))
+			if takesOver := last == nil && lease > 0 && lapse.Before(now); !takesOver {
+				renewal.OthersLapse, renewal.OthersEnd = timestamppb.New(lapse), timestamppb.New(lapse.Add(time.Duration(was.record.KeepNs)))
+			}
+		}
+		left := func(until *timestamppb.Timestamp, most int64) time.Duration {
+			return min(until.AsTime().Sub(now), time.Duration(most))
+		}
+		lapse := max(lease, left(renewal.OthersLapse, was.record.LeaseNs))
+		end := max(lease+keep, lapse, left(renewal.OthersEnd, was.record.LeaseNs+was.record.KeepNs))
+		ch.spend(once, &api.Answer{Renewal: renewal})
+		return &recordpb.Run{Name: name, Renewed: encodeTime(now), LeaseNs: int64(lapse), KeepNs: int64(end - lapse)}
+	})
+	return renewal, err
 }
 
 // ForgetRun ends a lease, and removes nothing else.
-func (l *Ledger) ForgetRun(ctx context.Context, name string) error { return l.setRun(ctx, name, nil) }
+func (l *Ledger) ForgetRun(ctx context.Context, name, once string) error {
+	return l.setRun(ctx, name, func(_ Run, ch *change) *recordpb.Run {
+		ch.spend(once, nil)
+		return nil
+	})
+}
 
-func (l *Ledger) setRun(ctx context.Context, name string, next *recordpb.Run) error {
+// setRun replaces a run with what edit returns, in the change that edit is given.
+func (l *Ledger) setRun(ctx context.Context, name string, edit func(was Run, ch *change) *recordpb.Run) error {
 	for {
 		reply, err := l.readOne(ctx, kv.Get(runKey(name)))
 		if err != nil {
 			return err
 		}
 		was, err := decodeRun(reply.One())
+		ch := new(change)
+		next := edit(was, ch)
 		switch {
 		case err != nil:
 		case was.record.Ending:
@@ -74,7 +110,7 @@ func (l *Ledger) setRun(ctx context.Context, name string, next *recordpb.Run) er
 			err = l.CheckSpace()
 		}
 		if err == nil {
-			_, err = l.swapRun(ctx, name, was.Rev, next)
+			_, err = l.apply(ctx, ch.swapRun(name, was.Rev, next))
 		}
 		if !errors.Is(err, ErrConflict) {
 			return err
@@ -83,14 +119,13 @@ func (l *Ledger) setRun(ctx context.Context, name string, next *recordpb.Run) er
 }
 
 // swapRun deletes the run if next is nil.
-func (l *Ledger) swapRun(ctx context.Context, name string, rev int64, next *recordpb.Run) (int64, error) {
-	ch := new(change)
-	if ch.require(kv.Unchanged(runKey(name), rev), ErrConflict); next == nil {
-		ch.delete(runKey(name))
+func (c *change) swapRun(name string, rev int64, next *recordpb.Run) *change {
+	if c.require(kv.Unchanged(runKey(name), rev), ErrConflict); next == nil {
+		c.delete(runKey(name))
 	} else {
-		ch.put(runKey(name), mustMarshal(next))
+		c.put(runKey(name), mustMarshal(next))
 	}
-	return l.apply(ctx, ch)
+	return c
 }
 
 // RemoveRun destroys a run's sandboxes, deletes its snapshots and forgets it. It fails with ErrConflict if the run has changed.
@@ -106,10 +141,10 @@ func (l *Ledger) RemoveRun(ctx context.Context, r Run) error {
 			return err
 		}
 		if len(sandboxes)+len(snapshots) == 0 {
-			_, err = l.swapRun(ctx, r.Name, r.Rev, nil)
+			_, err = l.apply(ctx, new(change).swapRun(r.Name, r.Rev, nil))
 			return err
 		}
-		if r.Rev, err = l.swapRun(ctx, r.Name, r.Rev, &recordpb.Run{Name: r.Name, Ending: true}); err != nil {
+		if r.Rev, err = l.apply(ctx, new(change).swapRun(r.Name, r.Rev, &recordpb.Run{Name: r.Name, Ending: true})); err != nil {
 			return err
 		}
 		if err := errors.Join(l.destroyUnchanged(ctx, sandboxes), unlessConflict(l.deleteSnapshots(ctx, snapshots))); err != nil {
@@ -119,8 +154,16 @@ func (l *Ledger) RemoveRun(ctx context.Context, r Run) error {
 }
 
 // DeleteSnapshots deletes a page of those that have the labels, and reports whether some may be left.
-func (l *Ledger) DeleteSnapshots(ctx context.Context, labels map[string]string) (more bool, err error) {
+// Only the try that spends once deletes anything, and it has listed its page before.
+func (l *Ledger) DeleteSnapshots(ctx context.Context, labels map[string]string, once string) (more bool, err error) {
 	records, next, err := l.ListSnapshots(ctx, labels, "", sweepPage)
+	if err == nil {
+		err = l.Spend(ctx, once, nil)
+	}
+	if errors.Is(err, ErrRepeated) {
+		records, _, err = l.ListSnapshots(ctx, labels, "", 1)
+		return len(records) > 0, err
+	}
 	if err != nil {
 		return false, err
 	}

@@ -14,7 +14,7 @@ import (
 func TestARunIsEitherRenewedOrRemoved(t *testing.T) {
 	f := setUp(t)
 	f.fork(40, Sandbox{Labels: map[string]string{api.LabelRun: "r"}})
-	renew := func() error { return f.RenewRun(f.ctx, "r", time.Hour, time.Hour) }
+	renew := func() error { _, err := f.RenewRun(f.ctx, "r", time.Hour, time.Hour, nil, ""); return err }
 	wantErr(t, "beginning", renew(), nil)
 	run := must(f.Runs(f.ctx))[0]
 	for hours, want := range [][2]bool{{false, false}, {true, false}, {true, true}} {
@@ -74,4 +74,30 @@ func TestListingsFindLabelsThatWereSetLater(t *testing.T) {
 	if left := f.count(familyLabelPrefix); left != 0 {
 		t.Errorf("%d entries are left in the index", left)
 	}
+}
+
+// SG-2
+func TestATrainerShortensOnlyItsOwnLease(t *testing.T) {
+	f := setUp(t)
+	renew := func(lease, keep time.Duration, last *api.Renewal) *api.Renewal {
+		return must(f.RenewRun(f.ctx, "r", lease, keep, last, ""))
+	}
+	want := func(what string, after time.Duration, lapsed, over bool) {
+		t.Helper()
+		if run, clock := must(f.Runs(f.ctx))[0], kvtest.At(time.Now().Add(after)); run.Lapsed(clock) != lapsed || run.Over(clock) != over {
+			t.Errorf("%s: after %v, lapsed is %v and over is %v", what, after, run.Lapsed(clock), run.Over(clock))
+		}
+	}
+	renew(0, 24*time.Hour, renew(time.Hour, 24*time.Hour, renew(time.Hour, 24*time.Hour, nil)))
+	want("its only trainer has failed", time.Second, true, false)
+	first := renew(time.Second, 0, nil)
+	want("the next has taken it over", time.Minute, true, true)
+
+	renew(time.Hour, time.Hour, nil)
+	for what, last := range map[string]*api.Renewal{"before": first, "after": renew(time.Second, 0, first), "with no answer of": nil} {
+		renew(0, 0, last)
+		want("a trainer that renewed "+what+" its successor has failed", 59*time.Minute, false, false)
+		want("the successor is silent too", 119*time.Minute, true, false)
+	}
+	want("nobody has come back", 121*time.Minute, true, true)
 }

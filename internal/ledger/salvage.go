@@ -33,6 +33,23 @@ func (s *Sandbox) Salvaged() (snapshot.Root, error) {
 	return decodeRoot(p, &m)
 }
 
+// CheckRecovery fails if another call has recovered s since a resume's caller saw it, and not in the way that this one asks for.
+func (s *Sandbox) CheckRecovery(req *api.HostBatch) error {
+	seen, how := req.Generations[s.ID], ""
+	switch filesOnly := s.Saved.GetFilesOnly(); {
+	case seen == 0 || seen >= s.Generation || s.ResumedBy(req.Key):
+		return nil
+	case req.Salvaged && (!filesOnly || s.Generation > seen+1):
+		how = "its salvaged files may be gone"
+	case !req.Salvaged && filesOnly && s.ResumeKey != "" && !s.Paused() && s.Failed == nil:
+		how = "it has its files alone"
+	default:
+		return nil
+	}
+	message := "sandbox " + s.ID + " has been recovered by another call, and " + how + "; resume it, without `salvaged`, to carry on from there"
+	return (&api.Failure{Kind: api.SandboxLost, Message: message, Saved: s.Saved}).Err()
+}
+
 // salvageOffer is what a loss says of the salvage, as a field and in words.
 func (s *Sandbox) salvageOffer() (*api.Salvage, string) {
 	salvage := s.Failed.GetSalvage()

@@ -102,29 +102,31 @@ func (l *Ledger) NoticeRestore(ctx context.Context, names []string) error {
 		return err
 	}
 	latest, _ := Witnesses(names)
-	return l.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev))
+	return l.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev), "")
 }
 
 // DeclareRestore is for an operator who has restored etcd together with the store, of which nothing may be left to tell.
-func (l *Ledger) DeclareRestore(ctx context.Context) error {
+// once is as in Commit.
+func (l *Ledger) DeclareRestore(ctx context.Context, once string) error {
 	m, err := l.GetStoreMark(ctx)
 	if err != nil {
 		return err
 	}
-	return l.declareRestored(ctx, m.witness.era, kv.Unchanged(eraKey, m.eraRev))
+	return l.declareRestored(ctx, m.witness.era, kv.Unchanged(eraKey, m.eraRev), once)
 }
 
 // declareRestored begins a later era than after, if the guard holds. That stops collection, voids every
 // incarnation, and so every upload, and raises every sandbox's generation.
-func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp) error {
+func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp, once string) error {
 	ch := new(change)
 	ch.require(guard, ErrConflict)
+	ch.spend(once, nil)
 	ch.put(restoredKey, nil)
 	// Clients may have seen generations that etcd has forgotten, those of an earlier restore too. None rises as fast as time.
 	era := binary.AppendUvarint(nil, max(uint64(time.Now().UnixMilli()), after+1))
 	ch.put(floorKey, era)
 	ch.put(eraKey, era)
-	if _, err := l.apply(ctx, ch); err != nil && !errors.Is(err, ErrConflict) {
+	if _, err := l.apply(ctx, ch); err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrRepeated) {
 		return err
 	}
 	return l.VoidRestored(ctx)

@@ -196,7 +196,7 @@ func replies(res *pb.TxnResponse) []Reply {
 		} else if read := r.GetResponseRange(); read != nil {
 			out[i].Count = int(read.Count)
 			for _, p := range read.Kvs {
-				out[i].Pairs = append(out[i].Pairs, Pair{Key: string(p.Key), Value: p.Value, Rev: p.ModRevision, Version: p.Version})
+				out[i].Pairs = append(out[i].Pairs, Pair{Key: string(p.Key), Value: p.Value, Rev: p.ModRevision, Version: p.Version, Created: p.CreateRevision})
 			}
 		}
 	}

@@ -179,4 +179,6 @@ type Pair struct {
 	Value []byte
 	// Rev is when it was last put, and Version how often since it was created.
 	Rev, Version int64
+	// Created is the revision of that.
+	Created int64
 }

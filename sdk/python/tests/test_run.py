@@ -1,5 +1,6 @@
 """`yard.run`, and what becomes of a run whose trainer has gone."""
 
+import contextlib
 import os
 import pickle
 import signal
@@ -9,7 +10,8 @@ import time
 
 import pytest
 
-from forkyard import Client, Invalid
+from forkyard import AsyncClient, Client, Invalid, NotFound
+from forkyard._transport import Transport
 
 TRAINER = """
 import forkyard, sys
@@ -107,3 +109,33 @@ async def test_a_lease_is_renewed_while_the_event_loop_is_blocked(name, monkeypa
     monkeypatch.setattr(Transport, "call", counting)
     async with AsyncClient() as yard, yard.run(name, lease=1):
         until(lambda: sum(renewed) >= 3)
+
+
+async def test_no_call_of_a_trainer_harms_the_next_one(name, monkeypatch):
+    """CO-1, CO-3, SG-2: every request that ends a run or names an image arrives again, late."""
+    sent, call, stream = [], Transport.call, Transport.stream
+
+    def noting(method):
+        return lambda self, *args, **options: (sent.append((method, *args)), method(self, *args, **options))[1]
+
+    async with AsyncClient() as yard:
+        with monkeypatch.context() as patch:
+            patch.setattr(Transport, "call", noting(call))
+            patch.setattr(Transport, "stream", noting(stream))
+            async with await yard.create() as old:
+                await (await old.snapshot(ttl=600)).publish(name)
+            await yard.delete_image(name)
+            async with yard.run(name):
+                await yard.create()
+        async with yard.run(name):
+            box = await yard.create()
+            await box.write("/f", "new")
+            snapshot = await box.snapshot()
+            await snapshot.publish(name)
+            for method, *args in sent:
+                with contextlib.suppress(NotFound):
+                    late = method(yard._transport, *args)
+                    await late if method is call else [_ async for _ in late]
+            for kept in (box, *await snapshot.fork(), await yard.create(name)):
+                assert await kept.read("/f") == b"new"
+            await yard.delete_image(name)

@@ -120,7 +120,11 @@ func (m *Memory) run(txn kv.Txn, wrote *bool) kv.Result {
 			if at, known := slices.BinarySearch(m.keys, op.Key); !known {
 				m.keys = slices.Insert(m.keys, at, op.Key)
 			}
-			m.history[op.Key], *wrote = append(m.history[op.Key], kv.Pair{Key: op.Key, Value: op.Value, Rev: m.rev + 1, Version: old.Version + 1}), true
+			now := kv.Pair{Key: op.Key, Value: op.Value, Rev: m.rev + 1, Version: old.Version + 1, Created: old.Created}
+			if old.Version == 0 {
+				now.Created = now.Rev
+			}
+			m.history[op.Key], *wrote = append(m.history[op.Key], now), true
 		case kv.KindDelete:
 			if old.Rev != 0 {
 				m.history[op.Key], *wrote = append(m.history[op.Key], kv.Pair{Rev: m.rev + 1}), true

@@ -43,6 +43,7 @@ _USER_TIMEOUT_MS = 15_000
 #: Only the sandbox knows whether these have happened, and a refusal to resume it does not ask.
 _CHANGES = {
     "Yard/Rollback",
+    "Yard/Update",
     *(f"Guest/{name}" for name in ("Input", "Signal", "Resize", "WriteFile", "MakeDir", "Remove", "Move")),
     "Guest/WriteArchive",
 }

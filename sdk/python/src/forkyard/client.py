@@ -17,7 +17,7 @@ from ._keys import derived_key, key_or_new
 from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
 from ._wire import Message, decode, duration, present
-from .errors import ForkyardError, Invalid, NotFound, Unavailable
+from .errors import ForkyardError, Invalid, NotFound, SandboxLost, Unavailable
 from .grafts import Grafts, encode_grafts
 from .prefetch import AsyncPrefetch, Login, pull
 from .run import AsyncRun
@@ -222,6 +222,7 @@ class AsyncClient(Uncopied):
         With `or_elsewhere`, any host but those in `avoid` may stand in for a `host` that refuses or is gone.
         With `or_files_only`, one whose processes cannot be restored goes on with its files alone, and a warning.
         With `salvaged`, a lost one gets its files as they were when its host crashed, and no processes.
+        One that another call has recovered first, in the other way, is SandboxLost. A plain resume then accepts it.
         `services` says where these now are, for the sandboxes that have them, and open requests go there.
         """
         where = present(host=host, orElsewhere=or_elsewhere, avoid=list(avoid), queue=duration(queue))
@@ -242,7 +243,8 @@ class AsyncClient(Uncopied):
             raise Invalid("snapshots are deleted with their sandboxes only by labels")
         outcomes, more = await self._batch("Destroy", ids, labels, on_progress), snapshots
         while more and labels:
-            more = "more" in await self._transport.call("Yard/DeleteSnapshots", {"labels": dict(labels)})
+            request = {"labels": dict(labels), "key": new_key()}
+            more = "more" in await self._transport.call("Yard/DeleteSnapshots", request)
         return outcomes
 
     async def logs(self, *, labels: Strings | None = None, limit: int = 20) -> dict[str, Log]:
@@ -305,8 +307,10 @@ class AsyncClient(Uncopied):
             return await self._send_tar("Yard/BuildImage", first | {"noCache": no_cache}, file)
 
     async def _send_tar(self, method: str, first: Message, file: IO[bytes]) -> Image:
+        key = new_key()
+
         async def messages() -> AsyncIterator[Message]:
-            yield first
+            yield first | {"key": key}
             while data := await asyncio.to_thread(file.read, 1 << 20):
                 yield {"tar": _wire.encode(data)}
 
@@ -323,7 +327,7 @@ class AsyncClient(Uncopied):
 
     async def delete_image(self, name: str) -> None:
         """Removes an image. Sandboxes and snapshots that came from it are unharmed."""
-        await self._transport.call("Yard/DeleteImage", {"id": name})
+        await self._transport.call("Yard/DeleteImage", {"id": name, "key": new_key()})
 
     # Off by default: StatusRequest.quick in api/yard.proto says why.
     async def status(self, *, quick: bool = False) -> Status:
@@ -381,6 +385,16 @@ class AsyncClient(Uncopied):
             group[-1]._adopt(child)
         return group
 
+    def _to_recover(self, ids: list[str] | None, salvaged: bool) -> dict[str, int]:
+        """The generations whose losses a resume is to end. For any other sandbox, any state will do."""
+        handles = list(self._sandboxes.values()) if ids is None else filter(None, map(self._sandboxes.get, ids))
+        return {
+            handle.id: handle.generation
+            for handle in handles
+            if (salvaged and ids) or handle.generation in (handle._lost, handle._lost_to_batch)
+            if handle.generation and (salvaged or handle._overtaken != handle.generation)
+        }
+
     async def _batch(
         self,
         method: str,
@@ -396,6 +410,8 @@ class AsyncClient(Uncopied):
         chosen: Message = (
             {"labels": dict(labels)} if labels else {"ids": [ids] if isinstance(ids, str) else list(ids or ())}
         )
+        if method == "Resume":
+            request["generations"] = self._to_recover(chosen.get("ids"), "salvaged" in request)
         done: dict[str, Outcome] = {}
         failures: dict[str, ForkyardError] = {}
         attempts, total = self._transport.attempts(), 0
@@ -445,11 +461,17 @@ class AsyncClient(Uncopied):
                     break
             except Unavailable:
                 break
+        for id, failure in failures.items():
+            if isinstance(failure, SandboxLost) and (handle := self._sandboxes.get(id)):
+                handle._lost_to_batch = handle.generation
+                if method == "Resume":
+                    handle._overtaken = handle.generation
         warn((id, text) for id, outcome in done.items() for text in outcome.warnings)
         if failures:
             id, first = next(iter(failures.items()))
             summary = f"{len(failures)} of {total} sandboxes failed; {id}: {first}" if total > 1 else str(first)
-            whole = type(first)(summary, retry_after=first.retry_after, saved=first.saved)
+            whole = type(first)(summary)
+            vars(whole).update(vars(first))
             whole.failures, whole.outcomes = failures, list(done.values())
             raise whole
         return list(done.values())

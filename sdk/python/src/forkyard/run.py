@@ -10,7 +10,7 @@ import math
 import threading
 from typing import TYPE_CHECKING
 
-from ._transport import Transport
+from ._transport import Transport, new_key
 from ._wire import duration, present
 from .errors import ForkyardError, Invalid
 
@@ -42,7 +42,7 @@ class AsyncRun:
             raise Invalid(f"this client is in run {self._client._run_labels['run']!r}; give each run a client")
         self._client._run_labels = self.labels
         try:
-            await self._client._transport.call("Yard/RenewRun", self._renewal)
+            await self._send_renewal(self._client._transport)
         except BaseException:
             self._client._run_labels = {}
             raise
@@ -62,11 +62,14 @@ class AsyncRun:
             self._left.set_result(None)
             await asyncio.to_thread(self._renewing.join)
         if ended:
-            await client._transport.call("Yard/ForgetRun", {"id": self.name})
+            await client._transport.call("Yard/ForgetRun", {"id": self.name, "key": new_key()})
             return
         with contextlib.suppress(ForkyardError, asyncio.TimeoutError):
-            lapse = client._transport.call("Yard/RenewRun", self._renewal | {"lease": "0s"})
-            await asyncio.wait_for(lapse, _LEAVING_SECONDS)
+            await asyncio.wait_for(self._send_renewal(client._transport, lease="0s"), _LEAVING_SECONDS)
+
+    async def _send_renewal(self, transport: Transport, **changes: str) -> None:
+        """Each answer lets the next renewal tell this trainer's lease from those of others in the run."""
+        self._renewal["last"] = await transport.call("Yard/RenewRun", self._renewal | changes | {"key": new_key()})
 
     async def _was_paused(self) -> bool:
         """A sandbox that its host has put aside, unasked, does not count."""
@@ -83,7 +86,7 @@ class AsyncRun:
             while True:
                 await asyncio.sleep(self._interval)
                 try:
-                    await transport.call("Yard/RenewRun", self._renewal)
+                    await self._send_renewal(transport)
                 except ForkyardError as error:
                     logging.getLogger("forkyard").warning("the lease of run %s was not renewed: %s", self.name, error)
 

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from . import _copy, _input, _wire
 from ._input import Input
 from ._keys import key_or_new
-from ._transport import warn_if_untried
+from ._transport import new_key, warn_if_untried
 from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, SandboxLost, Unavailable
@@ -71,6 +71,9 @@ class AsyncSandbox(Uncopied):
         self._offered = 0
         # The same for connections through `forward`, whose failure the next call must not take as heard.
         self._lost_to_ports = 0
+        # The generation whose loss a batch has raised, and one for which a resume has, and so told what the next gives.
+        self._lost_to_batch = 0
+        self._overtaken = 0
         # The generation that this client's last pause found.
         self._paused_in = 0
 
@@ -513,12 +516,13 @@ class AsyncSnapshot(Uncopied):
                 await attempts.failed(error)
 
     async def publish(self, name: str) -> Image:
-        """Makes it an image, processes and all, that `create(name)` starts."""
-        return decode(Image, await self._transport.call("Yard/NameImage", {"name": name, "snapshot": self.id}))
+        """Makes it an image, processes and all, that `create(name)` starts. It keeps no network and no services."""
+        request = {"name": name, "snapshot": self.id, "key": new_key()}
+        return decode(Image, await self._transport.call("Yard/NameImage", request))
 
     async def delete(self) -> None:
         """Removes the snapshot, and succeeds if it is gone."""
-        await self._transport.call("Yard/DeleteSnapshot", {"id": self.id})
+        await self._transport.call("Yard/DeleteSnapshot", {"id": self.id, "key": new_key()})
 
 
 def limits(

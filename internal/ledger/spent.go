@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+)
+
+// A try can outlive its call, which another try has answered meanwhile. So a call spends its key before it is answered,
+// also if it has had nothing to do, and no write of the call lands once its key is spent (rule 14, test/model/calls.pml).
+
+// The kinds of call whose keys both gateways and hosts use.
+const (
+	Pausing  = "pause"
+	Resuming = "resume"
+	PutImage = "put image"
+)
+
+// Once names the key of a call of that kind on one subject. It is empty if the call has no key.
+func Once(kind, subject, key string) string {
+	if key == "" {
+		return ""
+	}
+	return DeriveID(kind, subject, key)
+}
+
+// OnceFor is Once for a call on a sandbox.
+func OnceFor(kind string, target *api.Target) string {
+	return Once(kind, target.GetSandbox(), target.GetKey())
+}
+
+// spend makes c fail with ErrRepeated if once is spent, and spend it otherwise. answer may be nil.
+func (c *change) spend(once string, answer *api.Answer) {
+	if once == "" {
+		return
+	}
+	var value []byte
+	if answer != nil {
+		value = mustMarshal(answer)
+	}
+	c.require(kv.Absent(spentPrefix+once), ErrRepeated)
+	c.put(spentPrefix+once, value)
+	c.put(spentExpiryPrefix+timeKey(time.Now().Add(KeyMemory))+once, nil)
+}
+
+// Spend spends a key with no other change, or fails with ErrRepeated.
+// The last sixth of etcd's quota is kept for pauses and deletions, which there do without their keys.
+func (l *Ledger) Spend(ctx context.Context, once string, answer *api.Answer) error {
+	if once == "" || l.nearlyFull() {
+		return nil
+	}
+	ch := new(change)
+	ch.spend(once, answer)
+	_, err := l.apply(ctx, ch)
+	return err
+}
+
+func (l *Ledger) nearlyFull() bool {
+	l.space.mu.Lock()
+	defer l.space.mu.Unlock()
+	return l.checkSpaceLocked(-l.space.seen.Quota/6, rewrites) != nil
+}
+
+// Spent reports whether a key has been spent.
+func (l *Ledger) Spent(ctx context.Context, once string) (bool, error) {
+	answer, err := l.AnswerOf(ctx, once)
+	return answer != nil, err
+}
+
+// AnswerOf returns what a key was spent with, or nil if it has not been.
+func (l *Ledger) AnswerOf(ctx context.Context, once string) (*api.Answer, error) {
+	spent, err := l.readSpent(ctx, once)
+	if spent.Rev == 0 {
+		return nil, err
+	}
+	answer := new(api.Answer)
+	if len(spent.Value) > 0 {
+		err = unmarshal(spent, answer)
+	}
+	return answer, err
+}
+
+// Settle spends a key with answer, unless it has been spent. It returns the answer that stands.
+func (l *Ledger) Settle(ctx context.Context, once string, answer *api.Answer) (*api.Answer, error) {
+	for {
+		if first, err := l.AnswerOf(ctx, once); first != nil || err != nil {
+			return first, err
+		}
+		if err := l.Spend(ctx, once, answer); !errors.Is(err, ErrRepeated) {
+			return answer, err
+		}
+	}
+}
+
+func (l *Ledger) readSpent(ctx context.Context, once string) (kv.Pair, error) {
+	if once == "" {
+		return kv.Pair{}, nil
+	}
+	reply, err := l.readOne(ctx, kv.Get(spentPrefix+once))
+	return reply.One(), err
+}
