@@ -42,8 +42,8 @@ const (
 	thawed
 )
 
-// The daemon sends deadlines. The warden answers with the deadline at
-// which it froze the sandboxes. Each message is one Instant.
+// The daemon sends deadlines. The warden answers with each one that
+// has passed, once the sandboxes are frozen. Each message is one Instant.
 func send(conn *os.File, at Instant) error {
 	_, err := conn.Write(binary.LittleEndian.AppendUint64(nil, uint64(at)))
 	return err
@@ -73,7 +73,8 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 	// Silence counts only while we listen: not while the machine sleeps, or we are stopped too.
 	var silence time.Duration
 	pulsing := false
-	var deadline Instant // zero until the first: there are no sandboxes before that
+	var deadline Instant  // zero until the first: there are no sandboxes before that
+	var confirmed Instant // each deadline arms the daemon's timer anew, so each that passes needs our word
 	frozen, takenOver := false, false
 	for {
 		wait := tick
@@ -84,9 +85,8 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 			return err
 		}
 		next, err := receive(daemon)
-		renewed := err == nil && next > 0
 		switch {
-		case renewed:
+		case err == nil && next > 0:
 			deadline = next
 		case err == nil && next == tookOver:
 			takenOver = true
@@ -103,10 +103,10 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 		switch {
 		case expired && !frozen && hasMessage(daemon): // if we have stood still, it may be a later deadline
 			continue
-		case expired && (!frozen || renewed):
+		case expired && confirmed != deadline:
 			slog.Warn("the host's term has run out: freezing its sandboxes")
 			if err = sandboxes.Freeze(); err == nil {
-				err = send(daemon, deadline)
+				confirmed, err = deadline, send(daemon, deadline)
 			}
 			if err == nil && !frozen {
 				takenOver = false
@@ -185,14 +185,20 @@ func (f *Fence) listen() {
 
 func (f *Fence) takeOver(freeze func() (release func()), over <-chan struct{}) {
 	release := freeze()
-	for isShortage(send(f.warden, tookOver)) {
-		time.Sleep(tick)
-	}
+	_ = f.tell(tookOver) // fails only if the warden is gone
 	<-over
 	release()
 }
 
-func isShortage(err error) bool { return errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.ENOMEM) }
+// tell waits out a shortage of memory. The warden could not confirm a deadline that it has never heard of.
+func (f *Fence) tell(message Instant) error {
+	for {
+		if err := send(f.warden, message); !errors.Is(err, unix.ENOBUFS) && !errors.Is(err, unix.ENOMEM) {
+			return err
+		}
+		time.Sleep(tick)
+	}
+}
 
 // Extend lets sandboxes run for term beyond sent, the moment at which a renewal
 // that has now succeeded was sent.
@@ -211,11 +217,7 @@ func (f *Fence) Extend(sent Instant, term time.Duration) error {
 	f.extended = make(chan struct{})
 	// A warden that has been stopped for so long that its socket is full holds us
 	// here until the timer fires.
-	err := send(f.warden, deadline)
-	if isShortage(err) {
-		return nil // the warden keeps to an earlier deadline until the next one gets through
-	}
-	return err
+	return f.tell(deadline)
 }
 
 // PulseInterval is how often a daemon should call Pulse.

@@ -74,3 +74,26 @@ func TestStaleDeadlinesFreezeNobody(t *testing.T) {
 		t.Error("the warden has frozen the sandboxes")
 	}
 }
+
+// HS-2: a renewal comes while the sandboxes are frozen, and runs out before the daemon has taken over.
+func TestEveryDeadlineThatPassesIsConfirmed(t *testing.T) {
+	group, ours, theirs := fenceParts(t)
+	go enforce(ours, group, time.Minute)
+	theirs.SetReadDeadline(time.Now().Add(15 * time.Second))
+	expect := func(want Instant) {
+		t.Helper()
+		if got, err := receive(theirs); err != nil || got != want {
+			t.Fatalf("the warden said %d (%v), and not %d", got, err, want)
+		}
+	}
+	first := Now()
+	send(theirs, first)
+	expect(first)
+	expect(takeOver)
+	second := Now() + Instant(time.Second)
+	send(theirs, second)
+	expect(second)
+	if !group.Frozen() {
+		t.Error("the sandboxes are not frozen")
+	}
+}
