@@ -188,7 +188,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt.ceiling = limit
 	rt.silence, rt.began = longestSilence, time.Now()
 	rt.pager, err = pager.New(pager.Config{
-		Dir: cfg.Dir, Chunks: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
+		Dir: cfg.Dir, Chunks: cfg.Chunks, Cache: cfg.Chunks, Keeper: cfg.Keeper, Shortage: rt.sharedShortage, Room: rt.readAheadRoom,
 	})
 	if err != nil {
 		stop()

@@ -141,6 +141,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	}()
 	defer close(questions)
 	var last cache.StoreWaits
+	served := time.Now() // when the store last had no outage
 	for {
 		select {
 		case <-ctx.Done():
@@ -152,8 +153,11 @@ func (m *Monitor) Run(ctx context.Context) {
 		r.storeWork, last = leastSpeed(r.store.Bytes-last.Bytes, r.store.Reads-last.Reads, stall.StoreRequest), r.store
 		r.files, r.at = files.read(), time.Now()
 		m.status.Store(m.Status().next(r))
+		if r.store.Outage() == 0 {
+			served = r.at
+		}
 		if store := m.config.Store; store != nil {
-			store.silence.Store(int64(r.store.Outage()))
+			store.silence.Store(int64(min(r.store.Outage(), r.at.Sub(served)))) // a read's time in a queue that moved is no silence
 		}
 		offer(m.ticks)
 		offer(questions)

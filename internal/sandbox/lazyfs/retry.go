@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// patience is how long a reader waits for the store before it is reported.
+	// patience is how long a read may fail, or the store be silent, before the reader is reported.
 	// The price of giving up is a sandbox's unsaved work.
 	patience = 3 * time.Minute
 	// A damaged or missing chunk is not waited for, beyond a few tries.
@@ -38,9 +38,11 @@ const (
 // the same page then send requests of their own.
 func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node, *snapshot.Entry) error) fuse.Status {
 	var failingSince, reported time.Time
+	waiter := cache.Waiter{Cache: fs.chunks}
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		var failure error
-		permanent := true
+		var failedFor time.Duration
+		began, permanent := time.Now(), true
 		// One source is nearly always enough, and a popular file has many.
 		limit := 1
 		if !failingSince.IsZero() {
@@ -55,7 +57,9 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 				return fuse.OK
 			}
 			fs.retries.Add(1)
-			permanent = permanent && (errors.Is(failure, chunk.ErrCorrupt) || errors.Is(failure, blob.ErrNotFound))
+			if !errors.Is(failure, chunk.ErrCorrupt) && !errors.Is(failure, blob.ErrNotFound) {
+				permanent, failedFor = false, max(failedFor, waiter.Failed(failure))
+			}
 			if dying(req.Pid) {
 				return fuse.EIO
 			}
@@ -64,7 +68,7 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 			failingSince = time.Now()
 			continue
 		}
-		if waited := time.Since(failingSince); waited > patience || permanent && waited > permanentPatience {
+		if failedFor > patience || permanent && time.Since(failingSince) > permanentPatience {
 			if fs.isClient(req.Pid) {
 				return fuse.EIO
 			}
@@ -73,7 +77,7 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 				fs.report(n, Stuck{PID: int(req.Pid), Message: failure.Error(), Permanent: permanent})
 			}
 		}
-		time.Sleep(pause)
+		time.Sleep(pause - time.Since(began)) // not after a long try, or it could miss its fetch's failure
 	}
 }
 

@@ -40,6 +40,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -66,6 +67,8 @@ type Config struct {
 	// Dir holds offloaded pages, in files that have no names.
 	Dir    string
 	Chunks snapshot.Reader
+	// Cache, if Chunks is one, tells a busy store from a silent one.
+	Cache  *cache.Cache
 	Keeper Keeper
 	// Shortage returns how many bytes the host must free at once. The kernel cannot reclaim a base, so the pager
 	// asks before it adds to one, and evicts that much.

@@ -11,18 +11,23 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// ProbeTimeout is how long a store may leave a probe unanswered before it counts as unreachable.
+// ProbeTimeout is how long a store may be silent for a probe before it counts as unreachable.
 const ProbeTimeout = 10 * time.Second
 
 // Probe returns nil if the store answers. It asks for an object that never exists.
 func Probe(ctx context.Context, store Store) error {
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, unthrottledKey{}, true), ProbeTimeout) // a long queue is no outage
-	defer cancel()
-	if _, err := store.Get(ctx, "probe", 0, 1); !errors.Is(err, ErrNotFound) {
+	if _, err := store.Get(asProbe(ctx), "probe", 0, 1); !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	return nil
 }
+
+type probeKey struct{}
+
+// asProbe marks a call that may be silent for only ProbeTimeout. It passes the throttle, as a long queue is no outage.
+func asProbe(ctx context.Context) context.Context { return context.WithValue(ctx, probeKey{}, true) }
+
+func isProbe(ctx context.Context) bool { return ctx.Value(probeKey{}) != nil }
 
 // Refusal returns the store's own word for why it refused a call, such as ExpiredToken, or "" if err is no refusal.
 func Refusal(err error) string {

@@ -74,21 +74,16 @@ func report(ctx context.Context, offset int64) {
 // Watch returns a context for the one call that p is about.
 func (p *Progress) Watch(ctx context.Context) context.Context { return watch(ctx, p.reach) }
 
-// untilSilent returns a context that ends, with cause, once its transfer has got no further for limit.
-func untilSilent(ctx context.Context, limit time.Duration, cause error) (context.Context, context.CancelFunc) {
-	progress := NewProgress()
-	ctx, cancel := context.WithCancelCause(progress.Watch(ctx))
-	go func() {
-		for left := limit; left > 0; left = limit - progress.Silence() {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(left):
-			}
+// afterSilence calls f once silence, which begins now, has reached limit, unless ctx ends first.
+func afterSilence(ctx context.Context, limit time.Duration, silence func() time.Duration, f func()) {
+	for left := limit; left > 0; left = limit - silence() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(left):
 		}
-		cancel(cause)
-	}()
-	return ctx, func() { cancel(nil) }
+	}
+	f()
 }
 
 // watchedReader is the body of one try.

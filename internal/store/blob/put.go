@@ -28,7 +28,7 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	lent := lend(data)
 	defer lent.end()
 	put := func(withChecksum bool) error {
-		_, err := call(ctx, s.endpoints, s.other, int64(len(data)), func(ctx context.Context, c *minio.Core) (struct{}, error) {
+		_, err := callKnocking(ctx, s.endpoints, s.other, int64(len(data)), s.knock(name), func(ctx context.Context, c *minio.Core) (struct{}, error) {
 			return struct{}{}, s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
 		})
 		return err

@@ -203,7 +203,7 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 	if n == ToEnd {
 		limit, expected = maxObjectSize, 4<<20
 	}
-	data, err := call(ctx, s.endpoints, s.reads, expected, func(ctx context.Context, c *minio.Core) ([]byte, error) {
+	data, err := callKnocking(ctx, s.endpoints, s.reads, expected, s.knock(name), func(ctx context.Context, c *minio.Core) ([]byte, error) {
 		data, isObjects, err := s.read(ctx, c, name, off, limit)
 		isRight, checked := ctx.Value(checkKey{}).(func([]byte) bool)
 		switch {
@@ -220,6 +220,13 @@ func (s *s3Store) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 		err = ErrNotFound
 	}
 	return data, describe("get", name, err)
+}
+
+// knock asks whether an object exists, which only the disk that has it, or is to have it, can say.
+func (s *s3Store) knock(name string) func(context.Context, *minio.Core) {
+	return func(ctx context.Context, c *minio.Core) {
+		_, _ = c.StatObject(ctx, s.bucket, name, minio.StatObjectOptions{}) // any answer will do, and the try finds what is wrong
+	}
 }
 
 // read is one try at up to limit bytes. A proxy's own page may have the status 200, so isObjects says that the reply

@@ -35,8 +35,6 @@ type throttle struct {
 // A try that receives from urgent or from other has its turn.
 type turnQueue struct{ urgent, other, lifted chan struct{} }
 
-type unthrottledKey struct{}
-
 func isThrottled(err error) bool {
 	reply := minio.ToErrorResponse(err)
 	return reply.StatusCode == http.StatusTooManyRequests || strings.HasPrefix(reply.Code, "SlowDown")

@@ -2,11 +2,13 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -14,10 +16,13 @@ import (
 
 // A dead machine sends no reset, so a slow try and a lost one look alike. A call therefore starts a second try
 // elsewhere once the first is late by recent standards, and takes whichever answers.
+//
+// A busy store also serves the tries that were given up. So a call never gives up its first, which keeps its place in the
+// queue. When that is silent, later ones knock before they ask for much, and from the third on they are repeats, which take turns.
 const (
-	// Timeouts count from the last byte that moved, so that nothing fails for being large or for a slow link.
-	// callTimeout outlasts the store's own failover, which took up to 33 s on Ceph.
-	callTimeout = 2 * time.Minute
+	// CallTimeout is how long a call may be silent. It outlasts the store's own failover, which took up to 33 s on Ceph.
+	// All timeouts count from when a byte or the queue last moved, so that nothing fails for its size, a slow link or a busy store.
+	CallTimeout = 2 * time.Minute
 	// tryTimeout is for the first try of a small request. It doubles, so that a slow store is still usable.
 	tryTimeout    = 2 * time.Second
 	maxTryTimeout = 30 * time.Second
@@ -37,6 +42,11 @@ const (
 	// turn, and gets only searchTimeout at one that is as mute. A store that is only slow answers somebody.
 	muteAfter, searchTimeout = 10 * time.Second, 3 * time.Second
 
+	// repeatPoll is how often a call asks whether it may send a repeat.
+	repeatPoll = 200 * time.Millisecond
+	// leastKnocked is the size from which a request costs the store more than a knock does.
+	leastKnocked = 16 << 10
+
 	// A try is late at lateFactor times the recent mean. Each success earns a tenth of a hedge, so that hedging
 	// cannot add much to the load of a store that is slow for everybody. A large request pays the square of its
 	// size in units: its second try ends on the same disks, and a slow one would drown. A hedge that wins is free,
@@ -46,70 +56,15 @@ const (
 	maxHedges   = 64
 )
 
-var errSilent = fmt.Errorf("the store has not answered for %v: %w", callTimeout, context.DeadlineExceeded)
+var errSilent = fmt.Errorf("the store has not answered for %v: %w", CallTimeout, context.DeadlineExceeded)
 
-type endpoint struct {
-	client *minio.Core
-	// These are guarded by endpoints.mu.
-	resting  time.Time // until when; zero for an endpoint in good standing
-	answered time.Time
-}
-
-type endpoints struct {
-	mu  sync.Mutex
-	all []*endpoint
-}
-
-// pick returns an endpoint at random from those that are not ruled out, avoiding last and those at rest if it can.
-// One whose rest is over gets a single request, and rests on unless it answers.
-func (es *endpoints) pick(last *endpoint, ruledOut map[*endpoint]bool) *endpoint {
-	es.mu.Lock()
-	defer es.mu.Unlock()
-	now, fallback := time.Now(), last
-	for _, i := range rand.Perm(len(es.all)) {
-		switch e := es.all[i]; {
-		case e == last || ruledOut[e]:
-		case e.resting.IsZero():
-			return e
-		case e.resting.Before(now):
-			e.resting = now.Add(endpointRest)
-			return e
-		default:
-			fallback = e
-		}
-	}
-	return fallback
-}
-
-func (es *endpoints) judge(e *endpoint, answered bool) {
-	es.mu.Lock()
-	defer es.mu.Unlock()
-	if e.resting = (time.Time{}); !answered {
-		e.resting = time.Now().Add(endpointRest)
-	} else {
-		e.answered = time.Now()
-	}
-}
-
-func (es *endpoints) mute(e *endpoint) bool {
-	es.mu.Lock()
-	defer es.mu.Unlock()
-	return time.Since(e.answered) >= muteAfter
-}
-
-// search returns the endpoint that was tried longest ago, of those that have not refused. One that is not mute comes first.
-func (es *endpoints) search(tried map[*endpoint]time.Time, refused map[*endpoint]bool) *endpoint {
-	left := slices.DeleteFunc(slices.Clone(es.all), func(e *endpoint) bool { return refused[e] })
-	if heard := slices.DeleteFunc(slices.Clone(left), es.mute); len(heard) > 0 {
-		left = heard
-	}
-	return slices.MinFunc(left, func(a, b *endpoint) int { return tried[a].Compare(tried[b]) })
-}
+// IsSilent reports whether a call has failed for CallTimeout, and not for its caller's deadline.
+func IsSilent(err error) bool { return errors.Is(err, errSilent) }
 
 // pace learns how long one kind of request takes.
 type pace struct {
 	floor time.Duration // nothing sooner is late
-	// reads says that a program waits for each request, and that one which is lost leaves the store no work.
+	// reads says that a program waits for each request.
 	reads    bool
 	throttle throttle
 
@@ -167,20 +122,62 @@ func (p *pace) spend(cost float64) bool {
 	return true
 }
 
-// call runs try, which moves about size bytes and is safe to repeat, until the store answers. At most two run at once.
+// An attempt is one try of a call.
+type attempt struct {
+	endpoint *endpoint
+	paid     float64
+	began    time.Time
+	limit    time.Duration // on its silence
+	brief    bool          // it has only searchTimeout
+	repeat   bool
+	overdue  atomic.Bool // it has reached its limit
+	// onOverdue, if it is set, is called at the limit, and the try goes on.
+	onOverdue func()
+}
+
+// send makes one request. Only a read's bytes show that the store is at work, as any kernel takes those of a write.
+func (a *attempt) send(ctx context.Context, reads bool, request func(context.Context) error) error {
+	sent, progress, queue := time.Now(), NewProgress(), &a.endpoint.queue
+	if reads {
+		progress.OnMove = func(_, _ time.Duration) { queue.noteAnswer(sent) }
+	}
+	ctx, cancel := context.WithCancelCause(progress.Watch(ctx))
+	defer cancel(nil)
+	go afterSilence(ctx, a.limit, func() time.Duration { return min(progress.Silence(), queue.silence(sent)) }, func() {
+		if a.overdue.Store(true); a.onOverdue != nil {
+			a.onOverdue()
+		} else {
+			cancel(context.DeadlineExceeded)
+		}
+	})
+	err := request(ctx)
+	if ctx.Err() == nil && (err == nil || isFinal(err)) {
+		queue.noteAnswer(sent)
+	}
+	return err
+}
+
+// call runs try, which moves about size bytes and is safe to repeat, until the store answers. At most two run at once, beside a first that is overdue.
 // One endpoint may be broken in any way, so a refusal is the answer only once each of the others has refused too, or is away.
 func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try func(context.Context, *minio.Core) (T, error)) (T, error) {
-	ctx, cancel := untilSilent(ctx, callTimeout, errSilent)
-	defer cancel()
-	progress := NewProgress()
-	ctx = progress.Watch(ctx)
-	type attempt struct {
-		endpoint *endpoint
-		paid     float64
-		began    time.Time
-		brief    bool // it has only searchTimeout
-		value    T
-		err      error
+	return callKnocking(ctx, es, p, size, nil, try)
+}
+
+// callKnocking is call with a knock: a request that waits in the same queue as try, and costs the store next to nothing.
+func callKnocking[T any](ctx context.Context, es *endpoints, p *pace, size int64, knock func(context.Context, *minio.Core), try func(context.Context, *minio.Core) (T, error)) (T, error) {
+	began, progress := time.Now(), NewProgress()
+	silence := func() time.Duration { return min(progress.Silence(), es.silence(began)) }
+	ctx, cancel := context.WithCancelCause(progress.Watch(ctx))
+	defer cancel(nil)
+	if isProbe(ctx) {
+		go afterSilence(ctx, ProbeTimeout, silence, func() { cancel(context.DeadlineExceeded) })
+	} else {
+		go afterSilence(ctx, CallTimeout, silence, func() { cancel(errSilent) })
+	}
+	type outcome struct {
+		*attempt
+		value T
+		err   error
 	}
 	var (
 		none      T
@@ -188,8 +185,10 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 		patient   *attempt // the try that waits as long as a slow store may need
 		lastErr   error
 		searching bool
+		sent      int
+		wasSilent bool // some try has been, for its whole limit
 		tried     = map[*endpoint]time.Time{}
-		refusal   *attempt
+		refusal   *outcome
 		refused   = map[*endpoint]bool{}
 		denied    = map[*endpoint]bool{} // of those, the ones that lack the object or have other bytes
 		failed    = map[*endpoint]int{}
@@ -198,7 +197,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 		timeout   = tryTimeout
 		backoff   = minBackoff
 		running   = map[*attempt]bool{}
-		ended     = make(chan *attempt, 2)
+		ended     = make(chan *outcome, 4) // the first try may have two
 		next      = time.NewTimer(0)
 	)
 	defer next.Stop()
@@ -206,8 +205,8 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 		select {
 		case <-ctx.Done():
 			err := ctx.Err()
-			if context.Cause(ctx) == errSilent {
-				err = errSilent
+			if cause := context.Cause(ctx); errors.Is(cause, context.DeadlineExceeded) {
+				err = cause
 			}
 			if lastErr != nil {
 				return none, fmt.Errorf("%w; the last try: %s", err, lastErr.Error())
@@ -218,7 +217,7 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			if len(running) > 1 {
 				continue
 			}
-			if queue := p.throttle.current(); queue != nil && len(running) == 0 && ctx.Value(unthrottledKey{}) == nil { // hedges have their own bound
+			if queue := p.throttle.current(); queue != nil && len(running) == 0 && !isProbe(ctx) { // hedges have their own bound
 				if queue.await(ctx, !IsOptional(ctx) && (p.reads || size < leastWindowed)); ctx.Err() != nil {
 					continue
 				}
@@ -227,10 +226,10 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 			a, late := &attempt{began: time.Now()}, p.late()*units
 			var beside *attempt
 			for beside = range running {
-				searching = searching || progress.Silence() >= muteAfter && es.mute(beside.endpoint)
+				searching = searching || silence() >= muteAfter && es.mute(beside.endpoint)
 			}
-			searches := searching && beside != nil && progress.Silence() >= searchTimeout
-			if lost := p.reads && progress.Silence() >= max(tryTimeout, late); beside != nil && !lost && !searches {
+			searches := searching && beside != nil && silence() >= searchTimeout
+			if lost := p.reads && silence() >= max(tryTimeout, late); beside != nil && !lost && !searches {
 				if !p.spend(cost) {
 					next.Reset(late)
 					continue
@@ -238,34 +237,56 @@ func call[T any](ctx context.Context, es *endpoints, p *pace, size int64, try fu
 				a.paid = cost
 			}
 			if searches {
-				last = es.search(tried, refused)
+				a.endpoint = es.search(tried, refused)
 			} else {
 				ruledOut := maps.Clone(refused)
 				if beside != nil {
 					ruledOut[beside.endpoint] = true
 				}
-				last = es.pick(last, ruledOut)
+				a.endpoint = es.pick(last, ruledOut)
 			}
-			limit := p.patience(timeout) * units
+			if a.repeat = wasSilent && sent >= 2 && refusal == nil; a.repeat && !es.beginRepeat(a.endpoint, a.began) {
+				p.spend(-a.paid)
+				next.Reset(rand.N(repeatPoll))
+				continue
+			}
+			last, a.limit = a.endpoint, p.patience(timeout)*units
 			switch {
 			case searches && !beside.brief && es.mute(last):
-				limit, a.brief = searchTimeout, true
+				a.limit, a.brief = searchTimeout, true
 			case p.reads && running[patient]:
-				limit = max(timeout, late)
+				a.limit = max(timeout, late)
 			default:
 				patient = a
 			}
-			a.endpoint, running[a], tried[last] = last, true, a.began
+			running[a], tried[last] = true, a.began
+			if sent++; sent == 1 {
+				a.onOverdue = func() { ended <- &outcome{attempt: a, err: context.DeadlineExceeded} }
+			}
+			knocks := knock != nil && size >= leastKnocked && (wasSilent || beside != nil && a.paid == 0)
 			go func() {
-				ctx, cancel := untilSilent(ctx, limit, context.DeadlineExceeded)
-				defer cancel()
-				a.value, a.err = try(ctx, a.endpoint.client)
-				ended <- a
+				o := &outcome{attempt: a}
+				if knocks {
+					o.err = a.send(ctx, false, func(ctx context.Context) error {
+						knock(ctx, a.endpoint.client)
+						return context.Cause(ctx)
+					})
+				}
+				if o.err == nil {
+					o.err = a.send(ctx, p.reads, func(ctx context.Context) (err error) {
+						o.value, err = try(ctx, a.endpoint.client)
+						return err
+					})
+				}
+				ended <- o
 			}()
 			next.Reset(late)
 
 		case a := <-ended:
-			delete(running, a)
+			delete(running, a.attempt)
+			if wasSilent = wasSilent || a.overdue.Load(); a.repeat {
+				es.endRepeat(a.endpoint, a.began, a.err == nil || isFinal(a.err))
+			}
 			p.throttle.note(a.began, a.err)
 			if a.err == nil {
 				for e := range refused {

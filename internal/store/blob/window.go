@@ -66,7 +66,7 @@ func growth(sentIn time.Duration) int {
 	return 0
 }
 
-// await fails as a call does, if nothing has been sent for callTimeout.
+// await fails as a call does, if nothing has been sent for CallTimeout.
 func (w *sendWindow) await(ctx context.Context) error {
 	admitted := make(chan struct{})
 	w.mu.Lock()
@@ -74,14 +74,14 @@ func (w *sendWindow) await(ctx context.Context) error {
 	w.admitLocked()
 	w.mu.Unlock()
 	var err error
-	for left := callTimeout; err == nil; {
+	for left := CallTimeout; err == nil; {
 		select {
 		case <-admitted:
 			return nil
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-time.After(left):
-			if left = callTimeout - w.silence(); left <= 0 {
+			if left = CallTimeout - w.silence(); left <= 0 {
 				err = errSilent
 			}
 		}

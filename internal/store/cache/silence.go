@@ -2,6 +2,7 @@ package cache
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -110,6 +111,16 @@ func (r *storeReads) noteAnswer(waited, moving time.Duration) {
 	}
 	r.answers = slices.DeleteFunc(r.answers, func(a answer) bool { return a.waited <= waited || now.Sub(a.at) > answerLife })
 	r.answers = append(r.answers, answer{now, waited})
+}
+
+// sinceAnswer returns the time since any read last had a byte or an answer.
+func (r *storeReads) sinceAnswer() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.answers) == 0 {
+		return math.MaxInt64
+	}
+	return time.Since(r.answers[len(r.answers)-1].at)
 }
 
 func (r *storeReads) end(progress *blob.Progress, err error) {
