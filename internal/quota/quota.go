@@ -7,6 +7,7 @@
 package quota
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ type Pool struct {
 	Size, Most int64
 	// Patience is how long an account waits while nothing is given back. Zero is for ever.
 	Patience time.Duration
+	// Allowance, if it is not zero, replaces the usual one, for work of which there may be thousands at once.
+	Allowance int64
 
 	mu    sync.Mutex // guards the rest, and all accounts
 	drawn int64
@@ -69,7 +72,7 @@ func (a *Account) try(bytes int64) (<-chan struct{}, error) {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch more := a.held + bytes - allowance - a.drawn; {
+	switch more := a.held + bytes - cmp.Or(p.Allowance, allowance) - a.drawn; {
 	case p.Most > 0 && bytes > p.Most-a.held:
 		return nil, api.Errorf(api.LimitExceeded, "it needs more than the limit of %d MiB of %s", p.Most>>20, p.What)
 	case more <= 0 || p.turn == a:
@@ -97,7 +100,7 @@ func (a *Account) Return(bytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	a.held -= min(bytes, a.held)
-	needed := max(0, a.held-allowance)
+	needed := max(0, a.held-cmp.Or(p.Allowance, allowance))
 	if needed > a.drawn || needed == a.drawn && p.turn != a {
 		return
 	}

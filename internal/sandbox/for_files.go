@@ -11,7 +11,7 @@ import (
 // Files serves the calls on the sandbox's files.
 func (s *Sandbox) Files() *files.Calls {
 	return &files.Calls{
-		Sandbox: forFiles{s}, User: s.spec.User, Workdir: s.spec.Workdir,
+		Sandbox: forFiles{s}, Host: s.rt.files, Turn: &s.fileTurn, User: s.spec.User, Workdir: s.spec.Workdir,
 		Tree: s.Disks.tree, Chunks: s.rt.cfg.Chunks, LeftImage: s.leftImage,
 	}
 }

@@ -38,6 +38,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
@@ -101,6 +102,7 @@ type Runtime struct {
 	overruns *cgroup.Overruns
 	budget   *budget.Pool
 	commands *command.Host
+	files    *files.Host
 	services *service.Host
 	stalls   *stall.Tracker
 	health   *health.Monitor
@@ -181,6 +183,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
 	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk, Store: cfg.Store})
+	rt.files = files.NewHost(cfg.StreamMemory)
 	rt.services = rt.newServiceHost()
 	rt.commands = command.NewHost(cfg.Ceiling, cfg.StreamMemory, cfg.Dir, cfg.AdmitCapture)
 	rt.budget, rt.largeStart = budget.NewPool(cmp.Or(cfg.CaptureMemory, 1<<60)), semaphore.NewWeighted(1)

@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -48,6 +49,7 @@ type Sandbox struct {
 	Resources Resources
 	Scratch   Scratch
 	commands  *command.Table
+	fileTurn  files.Turn
 	services  *service.Table
 	stalls    *stall.Meter
 	launcher  launcher

@@ -9,13 +9,11 @@ import (
 	"math"
 	"os"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
@@ -24,13 +22,8 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-const (
-	// MaxWrite is the most bytes that one call carries.
-	MaxWrite   = 8 << 20
-	readPiece  = 1 << 20
-	maxEntries = 100_000
-	maxListing = 32 << 20
-)
+// MaxWrite is the most bytes that one call carries.
+const MaxWrite = 8 << 20
 
 // onDisk resolves a call's path, and refuses those that programs see on another file system.
 func (c *Calls) onDisk(name string) (string, error) {
@@ -84,9 +77,12 @@ func (c *Calls) ReadFile(ctx context.Context, req *api.ReadFileRequest, send fun
 	// The gate is not held while sending, so that a slow client delays no capture.
 	each := func(at, left uint64, use func([]byte) error) (err error) {
 		for err == nil && left > 0 {
-			piece := make([]byte, min(left, readPiece))
-			var n int
+			var piece []byte
+			n, giveBack := 0, func() {}
 			err = c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(Root, string) (err error) {
+				var size int64
+				size, giveBack = c.Host.takePieces(1, int64(min(left, largePiece)))
+				piece = make([]byte, size)
 				if n, err = f.ReadAt(piece, int64(at)); errors.Is(err, io.EOF) {
 					left, err = uint64(n), nil
 				}
@@ -95,6 +91,7 @@ func (c *Calls) ReadFile(ctx context.Context, req *api.ReadFileRequest, send fun
 			if err == nil && n > 0 {
 				err = use(piece[:n])
 			}
+			giveBack()
 			at, left = at+uint64(n), left-uint64(n)
 		}
 		return err
@@ -208,42 +205,6 @@ func (root Root) describeFile(fd int, name string) (*api.FileInfo, error) {
 func shownName(name string) (text string, raw []byte) {
 	_, raw = api.SplitPath(name)
 	return strings.ToValidUTF8(name, "\uFFFD"), raw
-}
-
-// ListDir describes a directory's entries, sorted by name.
-func (c *Calls) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirResponse, error) {
-	res := &api.ListDirResponse{}
-	return res, c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) error {
-		if err := c.Sandbox.TellOfMarks("list", name, req.AcceptInterrupted); err != nil {
-			return err
-		}
-		fd, err := root.open(name, unix.O_RDONLY|unix.O_DIRECTORY, 0)
-		if err != nil {
-			return err
-		}
-		dir := os.NewFile(uintptr(fd), name)
-		defer dir.Close()
-		names, err := dir.Readdirnames(maxEntries + 1)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		if len(names) > maxEntries {
-			return api.Errorf(api.LimitExceeded, "%s has more than %d entries; use a command to list it", name, maxEntries)
-		}
-		slices.Sort(names)
-		size := 0
-		for _, entry := range names {
-			if size > maxListing {
-				return api.Errorf(api.LimitExceeded, "the listing of %s is too large; use a command to list it", name)
-			}
-			if info, err := root.describeFile(fd, entry); err == nil {
-				res.Entries, size = append(res.Entries, info), size+proto.Size(info)
-			} else if !errors.Is(err, unix.ENOENT) {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // MakeDir makes a directory and its parents. One that exists is no error.

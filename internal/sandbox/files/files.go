@@ -2,7 +2,8 @@
 //
 // Invariants:
 //   - The kernel resolves every path, confined to the sandbox's disk.
-//   - Nothing is sent to a client from within Sandbox.Call, so a slow client delays no capture.
+//   - Nothing is sent to a client from within Sandbox.Call, so a slow client delays no capture. Nor does anything wait there for memory.
+//   - A call takes its buffers and its thread from the Host.
 package files
 
 import (
@@ -40,6 +41,8 @@ type Sandbox interface {
 // Calls are those of one sandbox. They are safe for concurrent use.
 type Calls struct {
 	Sandbox       Sandbox
+	Host          *Host
+	Turn          *Turn
 	User, Workdir string
 	// Tree has the files that the sandbox started with.
 	Tree   snapshot.Tree
@@ -55,10 +58,12 @@ func (c *Calls) call(ctx context.Context, key, name string, lastFlag int, f func
 		return err
 	}
 	return c.Sandbox.Call(ctx, key, func(ctx context.Context, root Root) error {
-		err := root.checkLinks(name, lastFlag)
-		if err == nil {
-			err = f(root, name)
-		}
+		err := c.Host.inTurn(ctx, c.Turn, func() error {
+			if err := root.checkLinks(name, lastFlag); err != nil {
+				return err
+			}
+			return f(root, name)
+		})
 		if errors.Is(err, unix.EIO) {
 			err = cmp.Or(c.findDamage(ctx, name), err)
 		}

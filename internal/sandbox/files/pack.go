@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/quota"
 )
 
 // maxPackedBytes bounds the names that one archive holds at once.
@@ -27,6 +28,9 @@ type packer struct {
 	// firstNames has those of files with several, by inode.
 	firstNames map[uint64]string
 	held       int // the bytes of names
+	charged    int // of those, to account
+	account    *quota.Account
+	pieceSize  int64
 }
 
 type sendWriter func([]byte) error
@@ -36,8 +40,11 @@ func (send sendWriter) Write(p []byte) (int, error) { return len(p), send(slices
 // ReadArchive sends a tar in pieces, which send may keep.
 func (c *Calls) ReadArchive(ctx context.Context, req *api.PathRequest, send func([]byte) error) error {
 	defer c.Sandbox.BeginCall()()
-	pieces := bufio.NewWriterSize(sendWriter(send), readPiece)
-	p := &packer{calls: c, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}}
+	size, giveBack := c.Host.takePieces(2, largePiece) // one is read while the other fills
+	defer giveBack()
+	pieces := bufio.NewWriterSize(sendWriter(send), int(size))
+	p := &packer{calls: c, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}, account: c.Host.names.Open(), pieceSize: size}
+	defer p.account.Close()
 	err := c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) (err error) {
 		if err := c.Sandbox.TellOfMarks("pack", name, req.AcceptInterrupted); err != nil {
 			return err
@@ -67,21 +74,24 @@ func (p *packer) add(ctx context.Context, name string) error {
 	var children []string
 	defer func() { _ = f.Close() }()
 	err := p.calls.call(ctx, "", whole, unix.O_NOFOLLOW, func(root Root, _ string) (err error) {
-		if h, f, err = p.open(root, whole, name); err == nil && h != nil && h.Typeflag == tar.TypeDir {
-			children, err = p.list(f)
-			_ = f.Close() // a deep tree would hold many
-			f = nil
-		}
+		h, f, err = p.open(root, whole, name)
 		return err
 	})
+	if err == nil && h != nil && h.Typeflag == tar.TypeDir {
+		children, err = p.list(ctx, f)
+		_ = f.Close() // a deep tree would hold many
+		f = nil
+	} else if err == nil {
+		err = p.charge(ctx)
+	}
 	if err != nil || h == nil {
 		return err
 	}
 	if err := p.out.WriteHeader(h); err != nil {
 		return err
 	}
-	for left := h.Size; left > 0; left -= readPiece {
-		piece := make([]byte, min(left, readPiece))
+	for left := h.Size; left > 0; left -= p.pieceSize {
+		piece := make([]byte, min(left, p.pieceSize))
 		err := p.calls.call(ctx, "", whole, unix.O_NOFOLLOW, func(Root, string) error {
 			_, err := io.ReadFull(f, piece)
 			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -114,20 +124,23 @@ func (p *packer) hold(name string) error {
 	return nil
 }
 
-func (p *packer) list(dir *os.File) (all []string, _ error) {
-	for {
-		names, err := dir.Readdirnames(1024)
-		if errors.Is(err, io.EOF) {
-			slices.Sort(all)
-			return all, nil
-		}
-		for _, name := range names {
-			err = errors.Join(err, p.hold(name))
-		}
-		if all = append(all, names...); err != nil {
-			return nil, err
-		}
+// charge brings the account up to date. It may wait, and so must not have the gate.
+func (p *packer) charge(ctx context.Context) error {
+	more := int64(p.held - p.charged)
+	if p.charged = p.held; more > 0 {
+		return p.account.Take(ctx, more)
 	}
+	p.account.Return(-more)
+	return nil
+}
+
+func (p *packer) list(ctx context.Context, dir *os.File) (all []string, _ error) {
+	err := p.calls.eachName(ctx, dir, func(_ Root, name string) error {
+		all = append(all, name)
+		return p.hold(name)
+	}, func() error { return p.charge(ctx) })
+	slices.Sort(all)
+	return all, err
 }
 
 // open returns no header for a socket or a device, and a file only for a directory or for contents.
