@@ -192,6 +192,7 @@ linters:
           deny: *upwards
           allow:
             - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/quota
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/sandbox/egress

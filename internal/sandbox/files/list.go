@@ -62,7 +62,7 @@ func (c *Calls) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDir
 		return nil, err
 	}
 	account := c.Host.names.Open()
-	defer context.AfterFunc(ctx, account.Close)
+	defer func() { context.AfterFunc(ctx, account.Close) }()
 	res := &api.ListDirResponse{}
 	var size, owed int
 	err = c.eachName(ctx, dir, func(root Root, entry string) error {
