@@ -88,8 +88,8 @@ func (h *Host) problems() (all []string) {
 	if problem := h.egressProblem.Load(); problem != nil {
 		all = append(all, *problem)
 	}
-	if h.storeRefusal() != nil {
-		all = append(all, wrongStoreProblem)
+	if problem := h.storeProblem(); problem != "" {
+		all = append(all, problem)
 	}
 	if reason := h.runtime.Stalls().Stalled(stalledAfter); reason != "" {
 		all = append(all, fmt.Sprintf("stalled: a command has waited for over %v, as %s", stalledAfter, reason))

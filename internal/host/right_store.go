@@ -20,7 +20,7 @@ func (h *Host) checkStore(ctx, proving context.Context) error {
 	if !h.storeUnchecked.Load() {
 		return nil
 	}
-	if err := h.ledger.NoticeRestore(ctx, []string{h.keptWitness()}); err != nil {
+	if err := h.judgeKeptWitness(ctx); err != nil {
 		return err
 	}
 	return h.proveStore(proving)
@@ -31,7 +31,7 @@ func (h *Host) proveStore(ctx context.Context) error {
 	case errors.Is(err, ledger.ErrWrongStore):
 		h.storeDiffered.Store(true)
 		h.storeUnchecked.Store(true)
-		return h.wrongStore()
+		return h.takesNoWork(wrongStoreProblem)
 	case err != nil:
 		return fmt.Errorf("host %s cannot check its store: %w", h.config.Name, err)
 	}
@@ -58,16 +58,26 @@ func (h *Host) recheckStore() {
 
 const recheckTimeout = 2 * time.Second
 
-// storeRefusal returns an error while the store is known to be the wrong one.
+// storeProblem is empty unless the store is known to be the wrong one, or may have gone back with etcd.
+func (h *Host) storeProblem() string {
+	switch {
+	case h.witnesses.own.disputed.Load():
+		return foreignWitnessProblem
+	case h.storeDiffered.Load() && h.storeUnchecked.Load():
+		return wrongStoreProblem
+	}
+	return ""
+}
+
 func (h *Host) storeRefusal() error {
-	if h.storeDiffered.Load() && h.storeUnchecked.Load() {
-		return h.wrongStore()
+	if problem := h.storeProblem(); problem != "" {
+		return h.takesNoWork(problem)
 	}
 	return nil
 }
 
-func (h *Host) wrongStore() error {
-	return api.Errorf(api.Unavailable, "host %s takes no work, as %s", h.config.Name, wrongStoreProblem)
+func (h *Host) takesNoWork(problem string) error {
+	return api.Errorf(api.Unavailable, "host %s takes no work, as %s", h.config.Name, problem)
 }
 
 // commitInProvedStore sends again the commits that have to wait for another look at the store.

@@ -89,7 +89,8 @@ func (h *Host) checkStillStored(ctx context.Context, root snapshot.Root) error {
 			continue
 		}
 		if err := lookFor(ctx, h.config.Store, id); errors.Is(err, blob.ErrNotFound) {
-			return api.Errorf(api.Corrupt, "etcd was restored from a backup, and the store no longer has %v, which this state needs", id)
+			return api.Errorf(api.Corrupt, "etcd was restored from a backup, and the store no longer has %v, which this state needs; "+
+				"`forkyard fsck` finds the state if it has only been compacted", id)
 		} else if err != nil {
 			return api.Errorf(api.Unavailable, "host %s cannot look for %v in the store: %v", h.config.Name, id, err)
 		}

@@ -61,6 +61,10 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 	if err != nil {
 		return nil, err
 	}
+	notes, err := blob.Names(ctx, j.store, movesPrefix)
+	if err != nil {
+		return nil, err
+	}
 	rev, err := j.safeRevision(ctx)
 	if err != nil {
 		return nil, err
@@ -98,6 +102,11 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 			round = min(2*round, blob.DeleteBatch)
 		} else {
 			round = max(round/2, storeCalls)
+		}
+	}
+	if notes = needlessMoves(notes, roots); err == nil && len(notes) > 0 {
+		if err = j.checkEra(ctx, first); err == nil {
+			err = blob.DeleteAll(ctx, j.store, notes)
 		}
 	}
 	return deleted, cmp.Or(context.Cause(ctx), err)

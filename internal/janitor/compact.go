@@ -325,6 +325,7 @@ func (c *compaction) rewrite(ctx context.Context, rewriter *snapshot.Rewriter, u
 			swaps = append(swaps, swap{record: r, from: *ledger.RootOf(r), to: roots[i]})
 		}
 	}
+	err = c.noteMoves(ctx, upload, swaps)
 	for round := 0; round < swapRounds && len(swaps) > 0 && err == nil; round++ {
 		swaps, err = c.commit(ctx, upload, swaps, lenders)
 	}

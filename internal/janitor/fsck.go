@@ -33,6 +33,9 @@ const (
 // copied store, and collection goes on.
 func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResponse, error) {
 	marks, err := j.readMarks(ctx)
+	if err == nil && marks.Restored {
+		err = j.followMoves(ctx, marks.StoreMark)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,9 @@ func (w Witness) Name() string {
 	return fmt.Sprintf("%s%s%d-%d", StoreMarkPrefix, strings.Repeat("0", int(w.count%16)), w.era, w.count)
 }
 
+// Era is that of the StoreMark in whose time it was raised.
+func (w Witness) Era() uint64 { return w.era }
+
 func (w Witness) compare(other Witness) int {
 	return cmp.Or(cmp.Compare(w.era, other.era), cmp.Compare(w.count, other.count))
 }

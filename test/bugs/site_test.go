@@ -137,7 +137,7 @@ func (s *site) withState(state string, options ...client.Options) *client.Sandbo
 func (s *site) wantState(box *client.Sandbox, want string) {
 	s.t.Helper()
 	if got, err := box.Read(s.t.Context(), "/state"); string(got) != want {
-		s.t.Errorf("it has %q, %v, and not %q", got, err, want)
+		s.t.Errorf("it has %.40q, %v, and not %.40q", got, err, want)
 	}
 }
 

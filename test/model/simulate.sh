@@ -61,7 +61,7 @@ run_bugs() {
 	plant "a lost reply counts as success" ledger/lane.go 's/r.rev, r.err = rev, r.verdict(replies)/r.rev = rev/'
 	plant "an abandoned batch is taken for this one" ledger/lane.go 's/if m.Batch != ln.batch {/if false {/'
 	plant "a member that splits off stays in its group" ledger/group_writes.go 's/; m.deletes || m.leaves {/; m.deletes {/'
-	plant "a member that splits off gets no record" ledger/group_writes.go '/c.write(&alone)/d'
+	plant "a member that splits off gets no record" ledger/group_writes.go '/c.takeOver(&alone)/d'
 	plant "a group is written unguarded" ledger/group_writes.go 's/ch.require(kv.Unchanged(p.Key, p.Rev), errGroupChanged)/_ = p/'
 	plant "a member that has changed is overwritten" ledger/group_writes.go 's/ || g.members\[i\].Rev != m.was.Rev//'
 	plant "a member keeps its revision" ledger/group.go 's/next.group = 0, 0, was.group/next.group = was.Rev, 0, was.group/'

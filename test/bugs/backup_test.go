@@ -1,0 +1,104 @@
+package bugs
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/etcdutl/v3/snapshot"
+	"go.uber.org/zap"
+
+	"github.com/forkyard/forkyard/client"
+)
+
+// backUpEtcd is `etcdctl snapshot save`, and returns the file.
+func (s *site) backUpEtcd() string {
+	must(snapshot.NewV3(zap.NewNop()).Save(s.t.Context(), clientv3.Config{Endpoints: s.etcd.Endpoints(), Logger: zap.NewNop()}, s.path("etcd.db")))(s.t)
+	return s.path("etcd.db")
+}
+
+// restoreEtcd ends every role, does `etcdutl snapshot restore`, and starts etcd and a gateway.
+func (s *site) restoreEtcd(file string) {
+	const peer = "http://localhost:2380" // nothing listens there
+	s.shutDown()
+	check(s.t, os.RemoveAll(s.path("etcd")))
+	check(s.t, snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
+		SnapshotPath: file, OutputDataDir: s.path("etcd"), Name: "default", PeerURLs: []string{peer}, InitialCluster: "default=" + peer, InitialClusterToken: "etcd-cluster",
+	}))
+	s.boot()
+}
+
+// OP-10. It follows docs/failures.md, for etcd alone and for etcd with the store.
+func TestABackupBringsBackWhatWasCompactedSince(t *testing.T) {
+	for _, fsck := range [][]string{{"fsck"}, {"fsck", "--restored"}} {
+		t.Run(fmt.Sprint(len(fsck)), func(t *testing.T) {
+			t.Parallel()
+			s, ctx := newSite(t), t.Context()
+			s.startJanitor("store")
+			s.startHost("before", "store")
+			check(t, s.importBare(ctx))
+			box, waste := s.withState(rand.Text()), make([]byte, 600<<10)
+			_, _ = rand.Read(waste)
+			state := string(waste[:100<<10])
+			check(t, box.Write(ctx, "/state", []byte(state)))
+			check(t, box.Write(ctx, "/waste", waste[len(state):]))
+			early := must(box.Snapshot(ctx))(t)
+			check(t, box.Write(ctx, "/waste", nil))
+			task := must(box.Snapshot(ctx))(t)
+			check(t, box.Pause(ctx))
+			check(t, early.Delete(ctx))
+			backup := s.backUpEtcd()
+			if must(s.Collect(ctx))(t).RewrittenBytes == 0 {
+				t.Fatal("nothing was compacted")
+			}
+
+			s.restoreEtcd(backup)
+			store := "store"
+			if slices.Contains(fsck, "--restored") {
+				store = "restored"
+				s.copyDir("store", store)
+			}
+			s.startJanitor(store)
+			must(s.run(fsck...))(t)
+			must(s.run("gc"))(t)
+			s.startHost("after", store)
+			box = s.Sandbox(box.ID)
+			check(t, box.Resume(ctx))
+			s.wantState(box, state)
+			s.wantState(must(s.Snapshot(task.ID).Fork(ctx, 1))(t)[0], state)
+		})
+	}
+}
+
+// OP-3. The cluster's roles are too young to show that it was not restored.
+func TestAHostFromARestoreDrillHarmsNoOther(t *testing.T) {
+	t.Parallel()
+	s, drill, ctx := newSite(t), newSite(t), t.Context()
+	s.startJanitor("store")
+	s.startHost("first", "store")
+	check(t, s.importBare(ctx))
+	running := s.withState("an hour's work")
+
+	drill.restoreEtcd(s.backUpEtcd())
+	check(t, os.CopyFS(drill.path("store/"+s.status().Cluster+"/packs"), os.DirFS(s.path("store/"+s.status().Cluster+"/packs"))))
+	drill.startJanitor("store")
+	must(drill.run("fsck", "--restored"))(t)
+	drill.startHost("spare", "store")
+	drill.withState("a trial")
+	drill.end("spare", syscall.SIGTERM)
+	drill.shutDown()
+
+	witness, yesterday := drill.path("spare/witness"), time.Now().Add(-24*time.Hour)
+	check(t, os.Chtimes(witness, yesterday, yesterday))
+	s.startHost("spare", "store", "--dir", drill.path("spare"))
+	defer s.end("spare", syscall.SIGQUIT)
+	s.wantState(running, "an hour's work")
+	s.awaitProblem("host spare: .*fsck --restored")
+	check(t, os.Remove(witness))
+	check(t, s.withState("", client.Options{Host: "spare"}).Pause(ctx))
+}
