@@ -1126,7 +1126,7 @@ type Sandbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	State Sandbox_State          `protobuf:"varint,2,opt,name=state,proto3,enum=forkyard.v1.Sandbox_State" json:"state,omitempty"`
-	// Starts at 1; raised by each loss and rollback.
+	// Starts at 1, but see ForkRequest.own_key; raised by each loss and rollback.
 	Generation uint64            `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Host       string            `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Spec       *Spec             `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1768,7 +1768,12 @@ type ForkRequest struct {
 	// See journal/earlier-saves.md.
 	OrFilesOnly bool `protobuf:"varint,40,opt,name=or_files_only,json=orFilesOnly,proto3" json:"or_files_only,omitempty"`
 	// At most 16. The fork is INVALID if one would remove a file that a process of the source has open, or change one that it has mapped.
-	Grafts        []*Graft `protobuf:"bytes,150,rep,name=grafts,proto3" json:"grafts,omitempty"`
+	Grafts []*Graft `protobuf:"bytes,150,rep,name=grafts,proto3" json:"grafts,omitempty"`
+	// A program has chosen the key, and so may use it again after a restore of etcd has forgotten it. After a restore,
+	// the children then begin at a generation that no earlier handle has.
+	OwnKey bool `protobuf:"varint,151,opt,name=own_key,json=ownKey,proto3" json:"own_key,omitempty"`
+	// It is a step of a build, which may have open egress where nothing else does.
+	BuildStep     bool `protobuf:"varint,152,opt,name=build_step,json=buildStep,proto3" json:"build_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1894,20 @@ func (x *ForkRequest) GetGrafts() []*Graft {
 		return x.Grafts
 	}
 	return nil
+}
+
+func (x *ForkRequest) GetOwnKey() bool {
+	if x != nil {
+		return x.OwnKey
+	}
+	return false
+}
+
+func (x *ForkRequest) GetBuildStep() bool {
+	if x != nil {
+		return x.BuildStep
+	}
+	return false
 }
 
 type isForkRequest_Source interface {
@@ -5236,7 +5255,9 @@ type Started struct {
 	StderrOffset uint64 `protobuf:"varint,42,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
 	// It begins later than was asked: a background command keeps only the last 8
 	// MiB of each output until somebody attaches. LIMIT_EXCEEDED takes the place of Exit, and carries it.
-	Cut           bool `protobuf:"varint,43,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut bool `protobuf:"varint,43,opt,name=cut,proto3" json:"cut,omitempty"`
+	// How many bytes it has had by InputRequest.offset, and one more if they have ended.
+	Fed           uint64 `protobuf:"varint,60,opt,name=fed,proto3" json:"fed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5318,6 +5339,13 @@ func (x *Started) GetCut() bool {
 		return x.Cut
 	}
 	return false
+}
+
+func (x *Started) GetFed() uint64 {
+	if x != nil {
+		return x.Fed
+	}
+	return 0
 }
 
 type Exit struct {
@@ -5981,11 +6009,15 @@ func (x *AttachRequest) GetCut() bool {
 }
 
 type InputRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Command       string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	Close         bool                   `protobuf:"varint,4,opt,name=close,proto3" json:"close,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Target  *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Close   bool                   `protobuf:"varint,4,opt,name=close,proto3" json:"close,omitempty"`
+	// For input that may be sent again in other pieces: how many bytes precede these, and their CRC-32. A piece with no data marks the
+	// end. What the command has had is passed over, or is ALREADY_EXISTS if it differs.
+	Offset        *uint64 `protobuf:"varint,5,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	Checksum      uint32  `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6046,6 +6078,20 @@ func (x *InputRequest) GetClose() bool {
 		return x.Close
 	}
 	return false
+}
+
+func (x *InputRequest) GetOffset() uint64 {
+	if x != nil && x.Offset != nil {
+		return *x.Offset
+	}
+	return 0
+}
+
+func (x *InputRequest) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 type SignalRequest struct {
@@ -7390,7 +7436,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
 	"\x04host\x18\x96\x01 \x01(\tR\x04host\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xd8\x03\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x92\x04\n" +
 	"\vForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
@@ -7402,7 +7448,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\b \x01(\tR\x04host\x12/\n" +
 	"\x05queue\x18\t \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\"\n" +
 	"\ror_files_only\x18( \x01(\bR\vorFilesOnly\x12+\n" +
-	"\x06grafts\x18\x96\x01 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\x1a9\n" +
+	"\x06grafts\x18\x96\x01 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\x12\x18\n" +
+	"\aown_key\x18\x97\x01 \x01(\bR\x06ownKey\x12\x1e\n" +
+	"\n" +
+	"build_step\x18\x98\x01 \x01(\bR\tbuildStep\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
@@ -7708,7 +7757,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"\xe1\x01\n" +
+	"\x05event\"\xf3\x01\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
@@ -7718,7 +7767,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12#\n" +
 	"\rstdout_offset\x18) \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18* \x01(\x04R\fstderrOffset\x12\x10\n" +
-	"\x03cut\x18+ \x01(\bR\x03cut\"\xcc\x02\n" +
+	"\x03cut\x18+ \x01(\bR\x03cut\x12\x10\n" +
+	"\x03fed\x18< \x01(\x04R\x03fed\"\xcc\x02\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -7782,12 +7832,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rstderr_offset\x18\x04 \x01(\x04R\fstderrOffset\x12\x19\n" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12\x14\n" +
 	"\x05begun\x18\x06 \x01(\bR\x05begun\x12\x10\n" +
-	"\x03cut\x18\x1b \x01(\bR\x03cut\"\x7f\n" +
+	"\x03cut\x18\x1b \x01(\bR\x03cut\"\xc3\x01\n" +
 	"\fInputRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
-	"\x05close\x18\x04 \x01(\bR\x05close\"n\n" +
+	"\x05close\x18\x04 \x01(\bR\x05close\x12\x1b\n" +
+	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\rR\bchecksumB\t\n" +
+	"\a_offset\"n\n" +
 	"\rSignalRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x16\n" +
@@ -8328,6 +8381,7 @@ func file_api_yard_proto_init() {
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
+	file_api_yard_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -150,7 +150,7 @@ const (
 // YardClient is a client for the forkyard.v1.Yard service.
 type YardClient interface {
 	// Fork starts sandboxes from a snapshot or an image: all of them or none.
-	// Creating a sandbox is forking an image once.
+	// Creating a sandbox is forking an image once. A repeat gives the generations that they began with.
 	Fork(context.Context, *api.ForkRequest) (*api.ForkResponse, error)
 	// AbandonFork is for a caller that gives up on a Fork with a try undecided. It destroys
 	// the children, if there are any, and keeps a try that is still on its way from making them.
@@ -768,7 +768,7 @@ func (c *yardClient) RaiseLevel(ctx context.Context, req *api.RaiseLevelRequest)
 // YardHandler is an implementation of the forkyard.v1.Yard service.
 type YardHandler interface {
 	// Fork starts sandboxes from a snapshot or an image: all of them or none.
-	// Creating a sandbox is forking an image once.
+	// Creating a sandbox is forking an image once. A repeat gives the generations that they began with.
 	Fork(context.Context, *api.ForkRequest) (*api.ForkResponse, error)
 	// AbandonFork is for a caller that gives up on a Fork with a try undecided. It destroys
 	// the children, if there are any, and keeps a try that is still on its way from making them.
