@@ -132,7 +132,13 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	}()
 	s.gate.noteCaughtAll(true)
 	tracer := tracee.NewTracer()
-	defer s.gate.leave(tracer.Close) // which starts the programs
+	defer s.gate.leave(func() {
+		if err != nil {
+			tracer.Close()
+		} else {
+			tracer.ReleaseAll() // which starts the programs
+		}
+	})
 	s.ownCalls.Store(true)
 	defer s.ownCalls.Store(false)
 	err = tracer.Do(func() error {

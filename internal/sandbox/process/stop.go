@@ -72,7 +72,7 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 		}
 		var threads []*thread
 		settled := true
-		for _, tid := range tids {
+		for _, tid := range leaderLast(tids, pid) {
 			t := st.threads[tid]
 			if t == nil {
 				if t, err = st.interrupt(tid); err != nil {
@@ -83,8 +83,10 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 				}
 				settled = false
 			}
-			if threads = append(threads, t); tid == pid {
-				threads[0], threads[len(threads)-1] = t, threads[0]
+			if tid == pid {
+				threads = slices.Insert(threads, 0, t)
+			} else {
+				threads = append(threads, t)
 			}
 		}
 		if err := st.await(ctx, threads); err != nil {
@@ -94,6 +96,14 @@ func (st *stopper) stopProcess(ctx context.Context, pid int) ([]*thread, error) 
 			return threads, nil
 		}
 	}
+}
+
+// leaderLast is the order in which to interrupt threads. Once a leader has been, its process's signals go to any that has not.
+func leaderLast(tids []int, pid int) []int {
+	if i := slices.Index(tids, pid); i >= 0 {
+		return append(slices.Delete(tids, i, i+1), pid)
+	}
+	return tids
 }
 
 // refuseTraced is for the threads of one process. Attaching to any waits for an exec, and an exec waits until
@@ -326,7 +336,7 @@ func (st *stopper) release() {
 		}
 		return nil
 	})
-	st.tracer.Close()
+	st.tracer.ReleaseAll()
 }
 
 // childrenOf lists the children of one thread.

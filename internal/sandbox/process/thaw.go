@@ -142,12 +142,14 @@ func (st *stopper) restartCalls(running func()) {
 	var late bool // running has been called, so a freeze may come at any time
 	letGo := func() {
 		st.sandbox.gate.noteCaughtAll(false)
+		var traced []*tracee.Thread
 		for _, t := range restarted {
 			t.sleep.shorten(t.Thread)
 			st.sandbox.noteSleep(t.TID, t.sleep)
 			st.sandbox.gate.noteInterrupted(t.TID, false)
-			_ = t.Detach() // fails only if it was killed
+			traced = append(traced, t.Thread)
 		}
+		st.tracer.Release(traced)
 		restarted, late = nil, true
 		running()
 	}

@@ -50,29 +50,15 @@ func TryOverride() error {
 
 // Claiming runs f on a thread that traces tid, which is not stopped. It is for one that waits in the kernel for us, and so cannot tell.
 func Claiming(tid int, f func() error) error {
-	const thread = unix.O_EXCL // PIDFD_THREAD
-	ended := -1
 	tr := NewTracer()
-	err := tr.Do(func() (err error) {
-		if ended, err = unix.PidfdOpen(unix.Gettid(), thread); err != nil {
-			return os.NewSyscallError("pidfd_open", err)
-		}
+	defer tr.Close()
+	return tr.Do(func() error {
 		if err := ptrace(unix.PTRACE_SEIZE, tid, 0, 0); err != nil {
 			return err
 		}
 		tr.lost = true // only the end of its tracer frees a thread that has not stopped
 		return f()
 	})
-	close(tr.work)
-	for tr.lost {
-		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(ended), Events: unix.POLLIN}}, -1); !errors.Is(err, unix.EINTR) {
-			break
-		}
-	}
-	if ended >= 0 {
-		_ = unix.Close(ended)
-	}
-	return err
 }
 
 // WriteFor lets f write the memory of a thread that t traces, with t's right to override protections. All threads of t's

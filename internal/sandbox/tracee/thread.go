@@ -15,6 +15,7 @@ const (
 	stopping state = iota // asked to stop, and not seen to have
 	stopped
 	running // in calls of ours
+	watched // in its own code; see handover.go
 	released
 )
 
@@ -40,6 +41,17 @@ type Thread struct {
 	blocked  uint64        // the mask in force
 	doorbell unix.Signal   // ends a batch
 	deferred []unix.Signal // arrived during our calls, to be sent again
+	halted   bool          // job control has stopped it at some time
+	inCall   bool          // it has stopped elsewhere than in the kernel's loop for signals
+
+	// The rest is for its release.
+	leader     *Thread // of its process, if that is another thread, and ours
+	leads      bool    // it is some thread's leader
+	signalled  bool    // and a signal waits for it
+	maySteal   bool    // it could run a handler in its leader's place
+	ownSignals uint64  // were pending for it alone
+	owed       map[unix.Signal]*siginfo
+	backAfter  time.Duration // of its own running
 }
 
 func (tr *Tracer) track(tid int) *Thread {
@@ -48,11 +60,14 @@ func (tr *Tracer) track(tid int) *Thread {
 	return t
 }
 
+func (tr *Tracer) attach(tid int) error {
+	defer tr.reapMeanwhile()()
+	return ptrace(unix.PTRACE_SEIZE, tid, 0, 0)
+}
+
 // Interrupt attaches to a thread and asks it to stop. Follow it with Wait or Poll.
 func (tr *Tracer) Interrupt(tid int) (*Thread, error) {
-	stopReaping := tr.reapMeanwhile()
-	err := ptrace(unix.PTRACE_SEIZE, tid, 0, 0)
-	if stopReaping(); err != nil {
+	if err := tr.attach(tid); err != nil {
 		return nil, err
 	}
 	t := tr.track(tid)
@@ -84,10 +99,13 @@ func (t *Thread) Wait(ctx context.Context) error {
 	}
 }
 
+// yields is for how many rounds Backoff does not sleep.
+const yields = 20
+
 // Backoff pauses between polls of something that usually takes microseconds. wait4 has no timeout, so whatever
 // may never happen is polled for.
 func Backoff(ctx context.Context, round int) error {
-	if round < 20 {
+	if round < yields {
 		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		return nil
 	}
@@ -150,6 +168,8 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 			return 0, false, nil
 		case err == nil && status.Stopped() && event(status) != unix.PTRACE_EVENT_EXIT:
 			t.state = stopped
+			t.halted = t.halted || event(status) == unix.PTRACE_EVENT_STOP && status.StopSignal() != unix.SIGTRAP
+			t.inCall = status.StopSignal() == callStop || event(status) != 0 && event(status) != unix.PTRACE_EVENT_STOP
 			return status, true, nil
 		case err == nil && status.Stopped():
 			_ = ptrace(unix.PTRACE_DETACH, t.TID, 0, 0)
@@ -242,10 +262,15 @@ func (t *Thread) Detach() error {
 	if t.state == released {
 		return nil
 	}
+	defer t.release(0)
+	return t.reload()
+}
+
+// reload gives a stopped thread Regs and Mask.
+func (t *Thread) reload() error {
 	var now unix.PtraceRegs
 	if t.options == 0 && (getRegs(t.TID, &now) != nil || now != t.found) {
-		t.release(0) // it was killed, perhaps by the exec of the thread that now has its id
-		return ErrGone
+		return ErrGone // it was killed, perhaps by the exec of the thread that now has its id
 	}
 	err := errors.Join(setRegs(t.TID, &t.Regs), sigmask(unix.PTRACE_SETSIGMASK, t.TID, &t.Mask))
 	for _, sig := range t.deferred {
@@ -255,7 +280,6 @@ func (t *Thread) Detach() error {
 		// It would carry on inside our code.
 		_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(unix.SIGKILL), 0)
 	}
-	t.release(0)
 	return err
 }
 

@@ -52,10 +52,14 @@ func (tr *Tracer) serve(locked chan<- struct{}) {
 	for f := range tr.work {
 		f()
 	}
-	// A thread that never stopped cannot be detached. Returning while locked ends the OS thread, which frees it.
-	if !tr.lost && !slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != released }) {
+	// A thread that is not stopped cannot be detached. Returning while locked ends the OS thread, which frees it.
+	if !tr.stillTraces() {
 		runtime.UnlockOSThread()
 	}
+}
+
+func (tr *Tracer) stillTraces() bool {
+	return tr.lost || slices.ContainsFunc(tr.threads, func(t *Thread) bool { return t.state != released })
 }
 
 // Do runs f on the tracer's OS thread. It must not be nested. A panic becomes an error: f reads state that one
@@ -66,15 +70,33 @@ func (tr *Tracer) Do(f func() error) error {
 	return <-done
 }
 
-// Close detaches from every thread that is still traced, and ends the Tracer.
-func (tr *Tracer) Close() {
-	_ = tr.Do(func() error {
+// Close detaches from every thread that is still traced, and ends the Tracer. Programs that are to run on need ReleaseAll.
+func (tr *Tracer) Close() { tr.closeAfter(func() {}) }
+
+func (tr *Tracer) closeAfter(last func()) {
+	ended := -1
+	_ = tr.Do(func() (err error) {
+		last()
 		for _, t := range tr.threads {
-			_ = t.Detach() // fails only for threads that are gone or have never stopped
+			if t.state != watched {
+				_ = t.Detach() // fails only for threads that are gone or have never stopped
+			}
 		}
-		return nil
+		if tr.stillTraces() {
+			ended, err = unix.PidfdOpen(unix.Gettid(), unix.PIDFD_THREAD) // without it, the next to attach waits
+		}
+		return err
 	})
 	close(tr.work)
+	if ended < 0 {
+		return
+	}
+	defer unix.Close(ended)
+	for {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(ended), Events: unix.POLLIN}}, -1); !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
 }
 
 // reapMeanwhile reaps traced threads as they die, until stop is called. Attaching waits for an exec in progress,
