@@ -177,7 +177,7 @@ func continues(a, b stubs.Code) bool {
 func (s *searcher) findingsOf(link string) (*stubs.Findings, error) {
 	var st unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, link, 0, unix.STATX_BASIC_STATS, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFREG {
-		if found := s.sandbox.searched.get(stampOf(&st)); found != nil && stubs.Edition(found.Edition) >= s.sandbox.edition() {
+		if found := s.sandbox.searched.get(stampOf(&st)); found.IsCurrent() {
 			return found, nil
 		}
 	}

@@ -62,7 +62,7 @@ func keepReceiveTimeout(t *thread) {
 		frame = le.AppendUint64(frame, arg)
 	}
 	sp := r.Rsp - redZone - receiveFrame
-	if installStub(t.Thread, receiveAddr, receiveStub) != nil || tracee.WriteMemory(t.TID, sp, frame) != nil {
+	if t.needsFlags() || installStub(t.Thread, receiveAddr, receiveStub) != nil || tracee.WriteMemory(t.TID, sp, frame) != nil {
 		return
 	}
 	r.Rip, r.Rsp, r.Orig_rax = receiveAddr+2, sp, unix.SYS_PPOLL

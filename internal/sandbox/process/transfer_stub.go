@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -128,6 +129,11 @@ const (
 
 func isInTransfer(r *unix.PtraceRegs) bool { return r.Rip == stubAddr+2 || r.Rip == streamAddr+2 }
 
+// needsFlags reports whether a thread goes on to read the flags that it had before its call, which these stubs change.
+func (t *thread) needsFlags() bool {
+	return stubs.ReadsFlags(func(address uint64, p []byte) error { return tracee.ReadMemory(t.TID, address, p) }, t.Regs.Rip)
+}
+
 // finish sends a thread that is returning from a transfer through a stub, unless it has no room for that.
 func (rest remainder) finish(t *thread) {
 	r := t.Regs
@@ -138,7 +144,7 @@ func (rest remainder) finish(t *thread) {
 	} else if needed {
 		return
 	}
-	if !isInTransfer(&r) && installStub(t.Thread, addr, stub) != nil || rest.enter(t.TID, &r, addr, size) != nil {
+	if !isInTransfer(&r) && (t.needsFlags() || installStub(t.Thread, addr, stub) != nil) || rest.enter(t.TID, &r, addr, size) != nil {
 		return
 	}
 	t.Regs, t.sleep = r, sleep{call: callIn(&r), interrupted: true}

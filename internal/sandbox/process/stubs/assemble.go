@@ -94,21 +94,22 @@ func (a *assembler) putDistance(at int, from, to uint64) {
 }
 
 const (
-	jumpOpcode      = 0xe9
-	loadOpcode      = 0xb8
-	farIfEqual      = 0x84
-	farIfNotEqual   = 0x85
-	farIfNegative   = 0x88
-	farIfPositive   = 0x89
-	shortIfNegative = 0x78
-	shortIfAbove    = 0x77
-	shortIfNotBelow = 0x73
-	shortJump       = 0xeb
-	shortIfBelow    = 0x72
-	shortIfEqual    = 0x74
-	shortIfNotEqual = 0x75
-	shortIfNotAbove = 0x76
-	shortIfNotMore  = 0x7e
+	jumpOpcode       = 0xe9
+	loadOpcode       = 0xb8
+	farIfEqual       = 0x84
+	farIfNotEqual    = 0x85
+	farIfNegative    = 0x88
+	farIfPositive    = 0x89
+	shortIfNegative  = 0x78
+	shortIfAbove     = 0x77
+	shortIfNotBelow  = 0x73
+	shortJump        = 0xeb
+	shortIfRCXIsZero = 0xe3
+	shortIfBelow     = 0x72
+	shortIfEqual     = 0x74
+	shortIfNotEqual  = 0x75
+	shortIfNotAbove  = 0x76
+	shortIfNotMore   = 0x7e
 )
 
 // skip emits a short jump, which leads to wherever the result is called.
@@ -194,7 +195,9 @@ func assemble(site *Site, original uint64, page *Page, address uint64) (*stub, e
 	var returns []int // where the jumps to the instruction after the call end
 	if Edition(page.Edition) == Second {
 		a.callRoutine(page.Address + page.routines().dispatch)
-		a.emit(0x0f, farIfEqual, 0, 0, 0, 0)
+		other := a.skip(shortIfRCXIsZero)
+		a.emit(jumpOpcode, 0, 0, 0, 0)
+		other()
 		returns = append(returns, len(a.code))
 	} else {
 		for i, call := range translated {

@@ -16,7 +16,8 @@ const (
 	blockSize    = 256 << 10
 	cachedBlocks = 16
 	// maxTable bounds each table of headers or functions.
-	maxTable = 16 << 20
+	maxTable   = 16 << 20
+	maxHeaders = 256
 )
 
 // A blockReader reads a file in blocks, and keeps the latest. After an error it returns nothing.
@@ -95,8 +96,9 @@ type extent struct{ start, end uint64 }
 // A program is an ELF file for x86-64.
 type program struct {
 	*blockReader
-	header elf.Header64
-	loads  []elf.Prog64
+	header  elf.Header64
+	loads   []elf.Prog64
+	dynamic elf.Prog64
 	// functions is the sorted table of .eh_frame_hdr: pairs of a function's start and its frame description, both
 	// relative to functionsBase.
 	functions     []byte
@@ -105,7 +107,6 @@ type program struct {
 
 // openProgram returns nil for any other kind of file.
 func openProgram(r *blockReader) *program {
-	const maxHeaders = 256
 	headers := readTable[elf.Header64](r, 0, 1)
 	if headers == nil {
 		return nil
@@ -119,6 +120,8 @@ func openProgram(r *blockReader) *program {
 		switch elf.ProgType(segment.Type) {
 		case elf.PT_LOAD:
 			p.loads = append(p.loads, segment)
+		case elf.PT_DYNAMIC:
+			p.dynamic = segment
 		case elf.PT_GNU_EH_FRAME:
 			if p.functions == nil {
 				p.readFunctions(segment)
@@ -141,6 +144,10 @@ func (p *program) readFunctions(segment elf.Prog64) {
 	}
 }
 
+func (p *program) sections() []elf.Section64 {
+	return readTable[elf.Section64](p.blockReader, p.header.Shoff, uint64(p.header.Shnum))
+}
+
 // text returns the parts of the file that hold instructions, in order. Executable segments often hold constants
 // too, so sections are preferred.
 func (p *program) text() []extent {
@@ -150,7 +157,7 @@ func (p *program) text() []extent {
 			found = append(found, extent{offset, offset + min(size, p.size-offset)})
 		}
 	}
-	for _, section := range readTable[elf.Section64](p.blockReader, p.header.Shoff, uint64(p.header.Shnum)) {
+	for _, section := range p.sections() {
 		if elf.SectionType(section.Type) == elf.SHT_PROGBITS && elf.SectionFlag(section.Flags)&elf.SHF_EXECINSTR != 0 {
 			add(section.Off, section.Size)
 		}

@@ -41,6 +41,10 @@ type instruction struct {
 	movable bool
 	// unusual says that compilers hardly ever emit it, so that it is more likely to be data.
 	unusual bool
+	// relocated says that a loader changes it.
+	relocated bool
+	// belowRedZone says that it makes an argument point there, which only assembly does.
+	belowRedZone bool
 
 	changes uint16 // a mask of registers
 	// An instruction that just loads a register has either a source register or a constant.
@@ -134,6 +138,10 @@ func decodeAt(code []byte, at int) instruction {
 	in.unusual = unusualOps[in.op] || text[0] < firstOfOtherOpcodes && text[0]&5 == 0 && decoded.MemBytes == 1
 	in.noteFlow(&decoded)
 	in.noteChanges(&decoded)
+	const redZone, arguments = 128, 1<<rdi | 1<<rsi | 1<<rdx | 1<<8
+	if m, ok := decoded.Args[1].(x86asm.Mem); ok && in.op == x86asm.LEA && in.changes&arguments != 0 {
+		in.belowRedZone = m.Base == x86asm.RSP && m.Index == 0 && int32(m.Disp) < -redZone
+	}
 	if in.flow == goesOn {
 		in.movable = changeNothing[in.op] || changeFirst[in.op] || alsoMovable[in.op]
 		if decoded.PCRel == 4 {

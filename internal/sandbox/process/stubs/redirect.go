@@ -57,7 +57,7 @@ func Redirect(process Process, code []Code, disk Disk, edition Edition) ([]*Page
 			}
 			err := r.plan(site, c)
 			switch refusal, refused := errors.AsType[*siteError](err); {
-			case refused && callSet(site.Calls).namesFiles():
+			case refused && !site.isSpared() && callSet(site.Calls).namesFiles():
 				why = refusal.Error()
 			case !refused && err != nil:
 				return nil, nil, err
@@ -157,6 +157,12 @@ func (r *redirection) plan(site *Site, c Code) error {
 		return r.recognise(site, original, present)
 	}
 	call := original + uint64(site.Call)
+	if site.isSpared() {
+		return nil
+	}
+	if r.edition == First && ReadsFlags(r.process.ReadMemory, call+syscallLength) {
+		return &siteError{site, "the flags are read after it, which takes level 2"}
+	}
 	if site.Sequel != nil {
 		call = c.Start + site.Sequel.CallOffset - c.Offset
 		if err := r.prepareSequel(site, c, call); err != nil {

@@ -33,7 +33,7 @@ func isForSecond(number uint32) bool {
 // sharedRoutines follow the header of each page of the second edition. Their addresses are offsets in it.
 type sharedRoutines struct {
 	code []byte
-	// dispatch takes the registers of a system call. It makes one that needs a stub and sets the zero flag, or else clears that.
+	// dispatch takes the registers of a system call. It makes one that needs a stub and leaves 0 in ecx, or else -1.
 	dispatch uint64
 	// sequel takes the registers that a call has left, and its number in rcx.
 	sequel   uint64
@@ -55,13 +55,15 @@ const (
 	farIfAbove = 0x87
 )
 
-// callRoutine steps over the red zone, and keeps the routine's flags.
+// callRoutine steps over the red zone, and keeps the program's flags.
 func (a *assembler) callRoutine(address uint64) {
 	a.emit(0x48, 0x8d, 0x64, 0x24, 0x80) // lea rsp, [rsp-128]
-	a.emitRelative(address, callOpcode)
-	if !a.page.showsConstants() { // see textRoutines
-		a.emit(0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0) // lea rsp, [rsp+128]
+	if a.page.showsConstants() {         // see textRoutines
+		a.emitRelative(address, callOpcode)
+		return
 	}
+	a.callKeepingFlags(address)
+	a.emit(0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0) // lea rsp, [rsp+128]
 }
 
 func (a *assembler) dispatchRoutine(sequel uint64) (repeated []extent) {

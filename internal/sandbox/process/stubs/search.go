@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"debug/elf"
 	"fmt"
 	"io"
 	"slices"
@@ -44,43 +45,78 @@ var beforeCancellable = []byte{
 func Search(ctx context.Context, file io.ReaderAt, size int64, budget *Budget) (found *Findings, err error) {
 	defer func() {
 		if recover() != nil { // x86asm is not hardened against arbitrary bytes
-			found, err = &Findings{Obstacle: "its code cannot be decoded", Edition: uint32(Second)}, nil
+			found, err = &Findings{Obstacle: "its code cannot be decoded", Edition: currentSearch}, nil
 		}
 	}()
 	reader := &blockReader{file: file, size: uint64(size), budget: budget, blocks: map[uint64][]byte{}}
-	s := &search{program: openProgram(reader), found: &Findings{Edition: uint32(Second)}}
+	s := &search{program: openProgram(reader), found: &Findings{Edition: currentSearch}}
 	if s.program == nil {
 		return s.found, reader.err
 	}
-	if err := s.scan(ctx, syscallOpcode, s.consider); err != nil {
+	s.relocated = s.textRelocations()
+	if err := s.scan(ctx, pattern{syscallOpcode, s.consider}, pattern{[]byte(elf.ELFMAG), s.noteCarried}); err != nil {
 		return nil, err
 	}
 	if s.cancellable != 0 {
-		if err := s.scan(ctx, []byte{callOpcode}, s.considerCaller); err != nil {
+		if err := s.scan(ctx, pattern{[]byte{callOpcode}, s.considerCaller}); err != nil {
 			return nil, err
 		}
 	}
 	s.found.dropOverlaps()
+	if err := s.spareData(ctx); err != nil {
+		return nil, err
+	}
 	return s.found, nil
 }
 
-// scan calls consider wherever the text has an opcode, with the bytes from there on.
-func (s *search) scan(ctx context.Context, opcode []byte, consider func(offset uint64, code []byte, text extent)) error {
+// spareData marks the sites that are not shown to be code, and reports a call that is code and has no site.
+func (s *search) spareData(ctx context.Context) error {
+	sites, calls := slices.Concat(s.found.Sites, s.found.LaterSites), slices.Clone(s.cramped)
+	for _, site := range sites {
+		calls = append(calls, site.Offset+uint64(site.Call))
+	}
+	isData, err := s.dataFinder(ctx, calls)
+	if err != nil {
+		return err
+	}
+	for _, site := range sites {
+		if isData(site.Offset + uint64(site.Call)) {
+			site.Calls |= spared
+		}
+	}
+	if cramped := slices.DeleteFunc(s.cramped, isData); len(cramped) > 0 {
+		s.found.Obstacle = fmt.Sprintf("the system call at offset %#x leaves no room for a jump", cramped[0])
+	}
+	if s.budget.Instructions < 0 {
+		return ErrTooMuchCode
+	}
+	return nil
+}
+
+// A pattern has consider called wherever the text has an opcode, with the bytes from there on.
+type pattern struct {
+	opcode   []byte
+	consider func(offset uint64, code []byte, text extent)
+}
+
+func (s *search) scan(ctx context.Context, patterns ...pattern) error {
 	for _, text := range s.text() {
 		for start := text.start; start < text.end; start += blockSize {
 			// Each piece has the start of the next, for an instruction that lies across them.
 			piece := s.read(start, min(blockSize+jumpLength, text.end-start))
-			for i := 0; ; i++ {
-				if err := cmp.Or(s.err, ctx.Err()); err != nil {
-					return err
-				}
-				next := bytes.Index(piece[i:], opcode)
-				if i += next; next < 0 || i >= blockSize {
-					break
-				}
-				consider(start+uint64(i), piece[i:], text)
-				if s.budget.Instructions < 0 {
-					return ErrTooMuchCode
+			for _, p := range patterns {
+				for i := 0; ; i++ {
+					if err := cmp.Or(s.err, ctx.Err()); err != nil {
+						return err
+					}
+					next := bytes.Index(piece[i:], p.opcode)
+					if i += next; next < 0 || i >= blockSize {
+						break
+					}
+					p.consider(start+uint64(i), piece[i:], text)
+					if s.budget.Instructions < 0 {
+						return ErrTooMuchCode
+					}
 				}
 			}
 		}
@@ -95,6 +131,9 @@ type search struct {
 	latest *listing
 	// cancellable is the offset of the call that follows beforeCancellable, if there is one.
 	cancellable uint64
+	relocated   []uint64 // see textRelocations
+	carried     []extent // the ELF files within the text
+	cramped     []uint64 // the calls that may be stat, and leave no room for a jump
 }
 
 // consider looks at two bytes that would be a system call, if an instruction starts there.
@@ -125,12 +164,12 @@ func (s *search) consider(offset uint64, _ []byte, text extent) {
 	site := l.siteFor(call, floor)
 	switch {
 	case !calls.namesFiles() && (site == nil || len(s.found.Sites) == maxSites): // it is then as in a new process
-	case len(s.found.Sites) == maxSites:
+	case len(s.found.Sites) == maxSites || len(s.cramped) == maxSites:
 		s.found.Obstacle = fmt.Sprintf("it has over %d system calls that may be stat", maxSites)
 	case site == nil:
-		s.found.Obstacle = fmt.Sprintf("the system call at offset %#x leaves no room for a jump", offset)
+		s.cramped = append(s.cramped, offset)
 	default:
-		site.Calls = uint32(calls)
+		site.Calls |= uint32(calls)
 		s.found.Sites = append(s.found.Sites, site)
 		s.budget.Instructions -= SiteCost
 	}
@@ -182,6 +221,9 @@ func (s *search) decode(e, text extent) *listing {
 			l.firstUndecoded = at
 		case in.flow == branches, in.flow == jumps, in.flow == callsOut && in.target != in.end():
 			l.jumpsTo[in.target] = append(l.jumpsTo[in.target], len(l.all))
+		}
+		if s.isRelocated(extent{offset, offset + uint64(in.length)}) {
+			in.movable, in.relocated, in.loads = false, true, loadsNothing
 		}
 		l.all = append(l.all, in)
 		at += int(in.length)
@@ -271,7 +313,7 @@ func (l *listing) siteFor(call int, floor int32) *Site {
 		start, end := l.all[from].at, max(replacedEnd, l.all[call].end())
 		return &Site{
 			Offset: l.start + uint64(start), Code: bytes.Clone(l.code[start:end]),
-			Call: uint32(callAt - start), Replaced: uint32(replacedEnd - start),
+			Call: uint32(callAt - start), Replaced: uint32(replacedEnd - start), Calls: l.sparesStack(call),
 		}
 	}
 	// One long instruction is best: nothing can lead into the middle of it, not even a jump or a signal handler's
@@ -301,10 +343,18 @@ func (l *listing) siteFor(call int, floor int32) *Site {
 	return site(first, end)
 }
 
+// sparesStack returns spared if code near a call keeps something below the red zone, where a stub would overwrite it.
+func (l *listing) sparesStack(call int) uint32 {
+	if slices.ContainsFunc(l.all[max(call-evidence, 0):call], func(in instruction) bool { return in.belowRedZone }) {
+		return spared
+	}
+	return 0
+}
+
 func (l *listing) canFollowInStub(i int) bool {
 	in, previous := &l.all[i], &l.all[i-1]
 	switch {
-	case previous.flow == branches: // its copy is longer, so it must be the last
+	case in.relocated, previous.flow == branches: // a branch's copy is longer, so it must be the last
 		return false
 	case previous.flow != goesOn, previous.isPadding():
 		return in.isPadding()

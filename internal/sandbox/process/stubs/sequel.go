@@ -65,7 +65,7 @@ func (l *listing) sequelOf(call int, sequel *Sequel) *Site {
 		}
 		end = l.all[i].end()
 	}
-	return &Site{Offset: l.start + uint64(start), Code: bytes.Clone(l.code[start:end]), Replaced: uint32(end - start), Sequel: sequel}
+	return &Site{Offset: l.start + uint64(start), Code: bytes.Clone(l.code[start:end]), Replaced: uint32(end - start), Sequel: sequel, Calls: l.sparesStack(call)}
 }
 
 // dropOverlaps sorts the later sites. The others come first, as saved processes have them redirected already.

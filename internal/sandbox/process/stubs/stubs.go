@@ -20,12 +20,14 @@
 // Invariants:
 //
 //   - Code that has run without stubs goes on seeing the numbers that it saw, so a live process and its snapshot agree.
-//   - A stub leaves no register changed but the flags, rcx and r11 (and the unused half of an int). The first edition uses no stack,
-//     and the second at most 216 bytes below the red zone. So it is safe on a goroutine's stack and in a signal handler.
-//   - The bytes of an edition never change, since saved processes hold them.
+//   - A stub leaves no register changed but rcx and r11 (and the unused half of an int). The first edition changes the flags, so it
+//     is not put where they are read. It uses no stack, and the second at most 224 bytes below the red zone. So a stub is safe on a
+//     goroutine's stack and in a signal handler.
+//   - No jump replaces data (data.go), or an instruction that a loader changes.
+//   - The first edition's stubs and the second's routines never change, since captures move threads within those of saved processes.
 //   - After every step of Redirect the process is fit to run, so a capture may fail at any point.
 //   - No thread is captured between a stat and the end of its translation: it makes the call again instead.
-//   - A site that may be a stat or a getdents, and cannot be redirected, is reported. It is never passed over in silence.
+//   - A site that may be a stat or a getdents, and cannot be redirected, is reported, unless it has been spared.
 //   - Files, memory and snapshots are hostile. All work on them is bounded by a Budget or a constant.
 //
 // The package holds no locks, and makes no system calls.
@@ -42,6 +44,17 @@ var le = binary.LittleEndian
 
 // A callSet is a set of indexes into translated. It is stored in snapshots.
 type callSet uint32
+
+// spared, among a Site's calls, says that a jump there could do harm. It is listed since older builds have put one in.
+const spared = 1 << 31
+
+func (site *Site) isSpared() bool { return site.Calls&spared != 0 }
+
+// currentSearch is the Findings.Edition of a search that has looked for both editions' sites, and has spared some.
+const currentSearch = uint32(Second) + 1
+
+// IsCurrent reports whether a new search would find the same.
+func (f *Findings) IsCurrent() bool { return f.GetEdition() >= currentSearch }
 
 // A translatedCall is a system call whose answer a stub may change.
 type translatedCall struct {
@@ -109,7 +122,7 @@ func (f *Findings) OnlyAnswered() *Findings {
 	}
 	only := new(Findings)
 	for _, site := range f.Sites {
-		if callSet(site.Calls)&answered != 0 {
+		if callSet(site.Calls)&answered != 0 && !site.isSpared() {
 			only.Sites = append(only.Sites, site)
 		}
 	}

@@ -30,7 +30,7 @@ type Findings struct {
 	Obstacle string `protobuf:"bytes,2,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// The sites that only the second edition redirects. In order, and overlapping no other.
 	LaterSites []*Site `protobuf:"bytes,45,rep,name=later_sites,json=laterSites,proto3" json:"later_sites,omitempty"`
-	// The latest Edition whose sites were looked for.
+	// The latest Edition whose sites were looked for, or currentSearch.
 	Edition       uint32 `protobuf:"varint,46,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -101,7 +101,7 @@ type Site struct {
 	Code     []byte                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
 	Call     uint32                 `protobuf:"varint,3,opt,name=call,proto3" json:"call,omitempty"`         // where in code the system call instruction is
 	Replaced uint32                 `protobuf:"varint,4,opt,name=replaced,proto3" json:"replaced,omitempty"` // how many bytes at the start of code give way to the jump
-	Calls    uint32                 `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`       // the translated calls that it may make
+	Calls    uint32                 `protobuf:"varint,5,opt,name=calls,proto3" json:"calls,omitempty"`       // the translated calls that it may make, and the bit spared
 	// If set, code is what follows a call that stays where it is.
 	Sequel        *Sequel `protobuf:"bytes,45,opt,name=sequel,proto3" json:"sequel,omitempty"`
 	unknownFields protoimpl.UnknownFields

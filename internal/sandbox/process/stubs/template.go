@@ -46,7 +46,7 @@ func NewTemplate(c Code) (*Template, error) {
 	}
 	t := new(Template)
 	for _, site := range c.sitesWithin(Second) {
-		if site.onlyCountsTime() {
+		if site.isSpared() || site.onlyCountsTime() {
 			continue
 		}
 		if err := t.add(site, c); err != nil && callSet(site.Calls).namesFiles() {

@@ -19,11 +19,11 @@ var textRoutines = func() (r sharedRoutines) {
 	a.textSequel()
 	r.dispatch = a.here()
 	a.textDispatch(r.sequel)
-	// These step back over the red zone themselves, which makes each stub shorter.
+	// These keep the flags and step back over the red zone themselves, which makes each stub shorter.
 	for _, entry := range []*uint64{&r.sequel, &r.dispatch} {
 		inner := *entry
 		*entry = a.here()
-		a.emitRelative(inner, callOpcode)
+		a.callKeepingFlags(inner)
 		a.emit(0xc2, 0x80, 0) // ret 128
 	}
 	r.code = a.code
