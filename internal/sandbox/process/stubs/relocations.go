@@ -35,7 +35,7 @@ func (p *program) textRelocations() (offsets []uint64) {
 			}
 		}
 	}
-	for _, r := range readTableAt[elf.Rela64](p, tags[elf.DT_RELA], tags[elf.DT_RELASZ]/relaSize) {
+	for _, r := range readTableAt[elf.Rela64](p, tags[elf.DT_RELA], tags[elf.DT_RELASZ]/relaSize) { //nolint:misspell // ELF names it so
 		if add(r.Off); p.budget.Instructions < 0 {
 			return nil
 		}
