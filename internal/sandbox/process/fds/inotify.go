@@ -173,8 +173,9 @@ func (c *Capture) linkWatches() error {
 			}
 			_, handle, _ := strings.Cut(strings.TrimSpace(line), "f_handle:")
 			inotify.Watches = append(inotify.Watches, &watch)
-			if watch.File = c.openAs(ino, handle); watch.File == 0 {
-				missing[ino] = append(missing[ino], watched{inotify, &watch, handle, unix.Mkdev(uint32(dev>>20), uint32(dev&(1<<20-1)))})
+			w := watched{inotify, &watch, handle, unix.Mkdev(uint32(dev>>20), uint32(dev&(1<<20-1)))}
+			if watch.File = c.openAs(ino, w); watch.File == 0 {
+				missing[ino] = append(missing[ino], w)
 			}
 		}
 	}
@@ -249,14 +250,15 @@ func hasHandle(fd int, want string) bool {
 	return err == nil && hex.EncodeToString(handle.Bytes()) == want
 }
 
-// openAs returns a description of a watched file, or zero.
-func (c *Capture) openAs(ino uint64, handle string) ID {
+// openAs returns a description of a watched file, or zero. On another file system, number and handle can both be the same.
+func (c *Capture) openAs(ino uint64, w watched) ID {
 	for _, d := range c.byInode[ino] {
 		fd, err := unix.Open(d.path(), unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
 			continue
 		}
-		same := hasHandle(fd, handle)
+		var st unix.Stat_t
+		same := hasHandle(fd, w.handle) && unix.Fstat(fd, &st) == nil && (st.Dev == w.device || w.isOn(fd))
 		unix.Close(fd)
 		if same {
 			return d.id
