@@ -50,13 +50,14 @@ type Config struct {
 
 // Gateway implements the Yard service.
 type Gateway struct {
-	ledger  *ledger.Ledger
-	members *ledger.Members
-	dialer  *wire.Dialer
-	keys    map[[sha256.Size]byte]bool
-	placer  *placer
-	e2b     *e2b.Handler
-	docker  *docker.Handler
+	ledger    *ledger.Ledger
+	members   *ledger.Members
+	inherited *inherited
+	dialer    *wire.Dialer
+	keys      map[[sha256.Size]byte]bool
+	placer    *placer
+	e2b       *e2b.Handler
+	docker    *docker.Handler
 	// self reaches this gateway as any client does.
 	self    *client.Client
 	builder *builder.Builder
@@ -90,14 +91,15 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{
-		ledger:  config.Ledger,
-		members: members,
-		dialer:  config.Dialer,
-		keys:    map[[sha256.Size]byte]bool{},
-		placer:  newPlacer(),
-		delays:  config.Ledger.WatchDelays(ctx),
-		routes:  otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
-		peers:   map[ledger.IncarnationID]*peer{},
+		ledger:    config.Ledger,
+		members:   members,
+		inherited: inheritHosts(ctx, members),
+		dialer:    config.Dialer,
+		keys:      map[[sha256.Size]byte]bool{},
+		placer:    newPlacer(),
+		delays:    config.Ledger.WatchDelays(ctx),
+		routes:    otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
+		peers:     map[ledger.IncarnationID]*peer{},
 
 		noOpenEgress: config.NoOpenEgress,
 		reserveRound: api.ReservationLife / 2,

@@ -23,6 +23,8 @@ type peer struct {
 	// life ends when the incarnation is given up. If it comes back, it gets a new peer.
 	life context.Context
 	bury context.CancelFunc
+
+	inherited *inherited
 }
 
 func (g *Gateway) peer(status ledger.Status) *peer {
@@ -30,7 +32,7 @@ func (g *Gateway) peer(status ledger.Status) *peer {
 	defer g.mu.Unlock()
 	p := g.peers[status.ID]
 	if p == nil {
-		p = &peer{id: status.ID, name: status.Name, host: g.dialer.Host(status.Address), guest: g.dialer.Guest(status.Address)}
+		p = &peer{id: status.ID, name: status.Name, host: g.dialer.Host(status.Address), guest: g.dialer.Guest(status.Address), inherited: g.inherited}
 		p.life, p.bury = context.WithCancel(context.Background())
 		g.peers[status.ID] = p
 	}
@@ -79,6 +81,9 @@ func (p *peer) alive() error {
 
 // do makes a call to p, and drops the answer if p has died meanwhile (rule 5).
 func (p *peer) do(ctx context.Context, call func(context.Context, *peer) error) error {
+	if !p.inherited.mayCall(p.id) {
+		return api.Errorf(api.Unavailable, "host %s has not renewed in this gateway's etcd since the gateway started", p.name)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.life, cancel)()

@@ -28,6 +28,9 @@ func (h *Host) checkStore(ctx, proving context.Context) error {
 
 func (h *Host) proveStore(ctx context.Context) error {
 	switch err := h.ledger.ProveStore(ctx, h.writer()); {
+	case errors.Is(err, ledger.ErrStoreInUse):
+		h.witnesses.storeInUse.Store(true)
+		return h.takesNoWork(err.Error())
 	case errors.Is(err, ledger.ErrWrongStore):
 		h.storeDiffered.Store(true)
 		h.storeUnchecked.Store(true)
@@ -35,6 +38,7 @@ func (h *Host) proveStore(ctx context.Context) error {
 	case err != nil:
 		return fmt.Errorf("host %s cannot check its store: %w", h.config.Name, err)
 	}
+	h.witnesses.storeInUse.Store(false)
 	h.storeUnchecked.Store(false)
 	return nil
 }
@@ -63,6 +67,8 @@ func (h *Host) storeProblem() string {
 	switch {
 	case h.witnesses.own.disputed.Load():
 		return foreignWitnessProblem
+	case h.witnesses.storeInUse.Load():
+		return ledger.ErrStoreInUse.Error()
 	case h.storeDiffered.Load() && h.storeUnchecked.Load():
 		return wrongStoreProblem
 	}

@@ -34,6 +34,8 @@ type witnesses struct {
 	// last belongs to the round under way.
 	last string
 	own  ownWitness
+	// storeInUse says that none may be put, as the last claim on the store has failed.
+	storeInUse atomic.Bool
 }
 
 // witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.

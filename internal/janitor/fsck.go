@@ -54,7 +54,7 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 	if errors.Is(err, ledger.ErrConflict) {
 		err = api.Errorf(api.Unavailable, "during the check, a role has used another copy of the store, or etcd was restored again")
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, ledger.ErrStoreInUse) { // a drill has its answer, and the status says why nothing is collected
 		return nil, err
 	}
 	res.WrongStore = marks.WrongStore() && !isWhole(res)

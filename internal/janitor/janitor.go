@@ -75,7 +75,9 @@ type Janitor struct {
 	stranded atomic.Bool
 	// wrongStore says that the store lacked the cluster's mark when that was last read.
 	wrongStore atomic.Bool
-	// markSeen says that it had it.
+	// storeInUse says that a janitor of the cluster from before a restore has objected.
+	storeInUse atomic.Bool
+	// markSeen says that the store had the mark, and one from after any restore.
 	markSeen atomic.Bool
 	// storeUnchecked says that checkStore has not succeeded since the janitor last registered.
 	storeUnchecked atomic.Bool
@@ -140,6 +142,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	}
 	every("renewing", ledger.RenewInterval, 0, j.renew)
 	every("probing the store", probeInterval, 0, j.probeStore)
+	every("looking for claims", ledger.ClaimInterval, 0, j.objectToClaim)
 	every("the bucket's rules", lifecycleInterval, 0, j.checkLifecycle)
 	every("the bucket's old versions", purgeInterval, restFactor, j.chore(&j.purging, j.purgeVersions))
 	failover := newFailover(j.ledger, j.members, j.revoke)
@@ -218,6 +221,9 @@ func (j *Janitor) load() *api.Load {
 	load := &api.Load{Stranded: j.stranded.Load(), StoreUnchecked: j.storeUnchecked.Load()}
 	if j.wrongStore.Load() {
 		load.Problems = []string{api.FailureOf(errWrongStore).Message}
+	}
+	if j.storeInUse.Load() {
+		load.Problems = append(load.Problems, ledger.ErrStoreInUse.Error())
 	}
 	for _, problem := range []*string{j.lifecycleProblem.Load(), j.purging.problem.Load(), j.forgetting.problem.Load(), j.expiring.problem.Load()} {
 		if problem != nil {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // lifecycleInterval is short beside a day, which is the least age at which a rule acts.
@@ -38,10 +40,19 @@ func (j *Janitor) purgeVersions(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go j.stopWithoutEtcd(ctx, stop)
-	return blob.PurgeVersions(ctx, j.store, versionsKept, func() error {
-		if err := j.checkWritable(ctx); err != nil {
-			return err
+	var roots *ledger.Roots
+	// A pack that a record holds was deleted by somebody else, which is the accident that versions are for.
+	isNeeded := func(name string) bool {
+		id, err := pack.Parse(name)
+		return err == nil && roots.Reach(id)
+	}
+	return blob.PurgeVersions(ctx, j.store, versionsKept, func() (_ func(string) bool, err error) {
+		if err = j.checkWritable(ctx); err == nil && roots == nil { // what none reaches now, none ever will
+			roots, err = j.roots.Read(ctx, 0, nil)
 		}
-		return j.checkEra(ctx, first)
+		if err == nil {
+			err = j.checkEra(ctx, first)
+		}
+		return isNeeded, err
 	})
 }

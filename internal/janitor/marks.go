@@ -3,6 +3,7 @@ package janitor
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -23,7 +24,10 @@ func (j *Janitor) readMarks(ctx context.Context) (ledger.Marks, error) {
 		return m, err
 	}
 	j.wrongStore.Store(m.WrongStore())
-	j.markSeen.Store(m.Stored > 0 && !m.WrongStore())
+	j.markSeen.Store(m.Stored > 0 && !m.WrongStore() && !m.Unclaimed())
+	if !m.Unclaimed() {
+		j.storeInUse.Store(false)
+	}
 	return m, nil
 }
 
@@ -41,12 +45,20 @@ func (j *Janitor) checkMark(ctx context.Context) (ledger.Marks, error) {
 	return m, nil
 }
 
-// raiseMark returns a later mark than m, and deletes what that makes needless.
-func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, error) {
-	raised, err := j.ledger.MarkStore(ctx, j.store, m)
-	if errors.Is(err, ledger.ErrWrongStore) {
+// markStore returns a later mark than m.
+func (j *Janitor) markStore(ctx context.Context, m ledger.Marks) (ledger.Marks, error) {
+	m, err := j.ledger.MarkStore(ctx, j.store, m)
+	if errors.Is(err, ledger.ErrStoreInUse) {
+		j.storeInUse.Store(true)
+	} else if errors.Is(err, ledger.ErrWrongStore) {
 		err = errWrongStore
 	}
+	return m, err
+}
+
+// raiseMark is markStore, and also deletes what that makes needless.
+func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, error) {
+	raised, err := j.markStore(ctx, m)
 	if err != nil {
 		return raised, err
 	}
@@ -73,14 +85,14 @@ func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
 	return raised.Rev, err
 }
 
-// markOnDemand gives a new cluster its first mark, and a role that has started the one by which it tells the store from a copy.
+// markOnDemand gives a new or restored cluster its first mark, and a role that has started the one by which it tells the store from a copy.
 func (j *Janitor) markOnDemand(ctx context.Context) error {
-	if m, err := j.ledger.GetStoreMark(ctx); err != nil || m.Stored > 0 && !m.Wanted {
+	if m, err := j.ledger.GetStoreMark(ctx); err != nil || m.Stored > 0 && !m.Wanted && !m.Unclaimed() {
 		return err
 	}
 	m, err := j.readMarks(ctx)
 	if err == nil && !m.WrongStore() {
-		_, err = j.ledger.MarkStore(ctx, j.store, m)
+		_, err = j.markStore(ctx, m)
 	}
 	return err
 }
@@ -95,4 +107,14 @@ func (j *Janitor) checkWritable(ctx context.Context) error {
 		return err
 	}
 	return j.ledger.ProveStore(ctx, j.store)
+}
+
+func (j *Janitor) objectToClaim(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, blob.ProbeTimeout)
+	defer cancel()
+	claimed, err := j.ledger.ObjectToClaim(ctx, j.store)
+	if claimed {
+		slog.Warn("janitor: a restored backup of etcd has claimed this cluster's store; give it a copy", "err", err)
+	}
+	return nil // the probes report an outage
 }

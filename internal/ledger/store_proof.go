@@ -90,7 +90,7 @@ func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error
 	}
 }
 
-// ProveStore must succeed before this process writes a pack, and again after ErrStoreUnproved. It fails with ErrWrongStore.
+// ProveStore must succeed before this process writes a pack, and again after ErrStoreUnproved. It fails with ErrWrongStore or ErrStoreInUse.
 func (l *Ledger) ProveStore(ctx context.Context, store blob.Store) error {
 	first, err := l.CheckMarks(ctx, store)
 	proves := func(m StoreMark) bool {
@@ -152,6 +152,11 @@ func (l *Ledger) pollMark(ctx context.Context, patience time.Duration, enough fu
 
 // raiseMark raises the count, puts it in the store and confirms it. It fails with ErrConflict if m is out of date, or another overtakes it.
 func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Marks, err error) {
+	if m.Unclaimed() {
+		if err := l.claimStore(ctx, store, m.StoreMark); err != nil {
+			return m, err
+		}
+	}
 	m.Count = max(m.Count, m.Top) + 1
 	raise := new(change)
 	raise.require(kv.Unchanged(markKey, m.Rev), ErrConflict)

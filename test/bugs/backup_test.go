@@ -1,6 +1,7 @@
 package bugs
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -101,4 +102,41 @@ func TestAHostFromARestoreDrillHarmsNoOther(t *testing.T) {
 	s.awaitProblem("host spare: .*fsck --restored")
 	check(t, os.Remove(witness))
 	check(t, s.withState("", client.Options{Host: "spare"}).Pause(ctx))
+}
+
+// OT-1, OT-5 and OT-7.
+func TestADrillOnTheRealStoreHarmsNothing(t *testing.T) {
+	t.Parallel()
+	s, drill, ctx := newSite(t), newSite(t), t.Context()
+	s.startJanitor("store")
+	s.startHost("first", "store")
+	check(t, s.importBare(ctx))
+	running, backup := s.withState("real"), s.backUpEtcd()
+	later := s.withState("since the backup")
+	check(t, later.Pause(ctx))
+	briefly := func(call func(context.Context) error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		t.Log(call(ctx))
+	}
+
+	drill.restoreEtcd(backup)
+	briefly(func(ctx context.Context) error {
+		return drill.Sandbox(running.ID).Write(ctx, "/state", []byte("drill"))
+	})
+	s.wantState(running, "real")
+	check(t, os.Symlink(s.path("store"), drill.path("store")))
+	drill.startJanitor("store")
+	drill.startHost("spare", "store")
+	must(drill.run("fsck"))(t)
+	briefly(drill.importBare)
+	if _, err := drill.run("gc"); err == nil {
+		t.Fatal("the drill may collect")
+	}
+	drill.awaitProblem("still using the store")
+	drill.shutDown()
+
+	must(s.run("gc"))(t)
+	s.wantState(running, "real")
+	s.wantState(later, "since the backup")
 }

@@ -1,11 +1,14 @@
 package blob
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -38,14 +41,45 @@ func CheckLifecycle(ctx context.Context, store Store) error {
 	return nil
 }
 
-func (s *s3Store) rules(ctx context.Context) ([]lifecycle.Rule, error) {
-	config, err := readSetting(ctx, s, func(ctx context.Context, c *minio.Core) (*lifecycle.Configuration, error) {
-		return c.GetBucketLifecycle(ctx, s.bucket)
+// A rule is minio's with all its transitions, of which that keeps only the last.
+type rule struct {
+	lifecycle.Rule
+	Transitions []lifecycle.Transition `xml:"Transition"`
+}
+
+func (s *s3Store) rules(ctx context.Context) ([]rule, error) {
+	rules, err := readSetting(ctx, s, func(ctx context.Context, c *minio.Core) ([]rule, error) {
+		var document bytes.Buffer
+		if _, err := c.GetBucketLifecycle(context.WithValue(ctx, replyKey{}, &document), s.bucket); err != nil {
+			return nil, err
+		}
+		var config struct {
+			Rules []rule `xml:"Rule"`
+		}
+		err := xml.Unmarshal(document.Bytes(), &config)
+		return config.Rules, err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the lifecycle rules of bucket %s: %w", s.bucket, err)
 	}
-	return cmp.Or(config, &lifecycle.Configuration{}).Rules, nil
+	return rules, nil
+}
+
+type replyKey struct{}
+
+// copyReplies copies a reply's body to the buffer that its context has under replyKey.
+type copyReplies struct{ http.RoundTripper }
+
+func (c copyReplies) RoundTrip(req *http.Request) (*http.Response, error) {
+	res, err := c.RoundTripper.RoundTrip(req)
+	if to, ok := req.Context().Value(replyKey{}).(*bytes.Buffer); ok && err == nil {
+		to.Reset()
+		res.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.TeeReader(res.Body, to), res.Body}
+	}
+	return res, err
 }
 
 // readSetting returns zero for one that the bucket does not have.
@@ -65,7 +99,7 @@ func readSetting[T any](ctx context.Context, s *s3Store, read func(context.Conte
 }
 
 // harmOf says what a rule does to current objects, if that loses them. Old versions are of objects that we have deleted.
-func harmOf(rule lifecycle.Rule) string {
+func harmOf(rule rule) string {
 	switch {
 	case strings.EqualFold(rule.Status, "Disabled"):
 		return ""
@@ -73,15 +107,25 @@ func harmOf(rule lifecycle.Rule) string {
 		return "is not in S3's form, and may delete objects"
 	case !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() || !rule.AllVersionsExpiration.IsNull():
 		return "deletes objects by their age"
-	case !slices.Contains(instantClasses, rule.Transition.StorageClass):
-		return "moves objects to " + rule.Transition.StorageClass + ", where they cannot be read"
+	}
+	for _, move := range rule.Transitions {
+		if !slices.Contains(instantClasses, move.StorageClass) {
+			return "moves objects to " + move.StorageClass + ", where they cannot be read"
+		}
 	}
 	return ""
 }
 
 // covers reports whether a rule can choose an object beneath prefix. Ours have no tags.
-func covers(rule lifecycle.Rule, prefix string) bool {
+func covers(rule rule, prefix string) bool {
 	filter := rule.RuleFilter
 	chosen := cmp.Or(rule.Prefix, filter.Prefix, filter.And.Prefix)
 	return filter.Tag.IsEmpty() && len(filter.And.Tags) == 0 && (strings.HasPrefix(prefix, chosen) || strings.HasPrefix(chosen, prefix))
+}
+
+// coversAll reports whether a rule that covers prefix chooses every object there.
+func coversAll(rule rule, prefix string) bool {
+	filter := rule.RuleFilter
+	return strings.HasPrefix(prefix, cmp.Or(rule.Prefix, filter.Prefix, filter.And.Prefix)) &&
+		cmp.Or(filter.ObjectSizeLessThan, filter.ObjectSizeGreaterThan, filter.And.ObjectSizeLessThan, filter.And.ObjectSizeGreaterThan) == 0
 }

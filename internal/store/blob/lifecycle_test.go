@@ -32,6 +32,7 @@ func TestLifecycleRulesThatLoseSavesAreFound(t *testing.T) {
 			on + expire + "<Filter><And><Prefix>cluster/</Prefix><ObjectSizeGreaterThan>9</ObjectSizeGreaterThan></And></Filter>",
 			on + "<AllVersionsExpiration><Days>1</Days></AllVersionsExpiration>",
 			on + move("STANDARD_IA") + move("DEEP_ARCHIVE"),
+			on + move("DEEP_ARCHIVE") + move("STANDARD_IA"), // OP-7
 			"<Action><Delete/></Action><Condition><Age>30</Age></Condition>",
 		},
 		false: {

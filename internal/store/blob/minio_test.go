@@ -109,16 +109,16 @@ func TestMinIO(t *testing.T) {
 			return n
 		}
 		all, theirs := versions(""), versions("theirs/")
-		check(t, PurgeVersions(ctx, ours, time.Hour, ctx.Err))
+		check(t, PurgeVersions(ctx, ours, time.Hour, spareNone))
 		rule := lifecycle.Rule{ID: "old", Status: "Enabled", NoncurrentVersionExpiration: lifecycle.NoncurrentVersionExpiration{NoncurrentDays: 30}}
 		check(t, admin.SetBucketLifecycle(ctx, "versioned", &lifecycle.Configuration{Rules: []lifecycle.Rule{rule}}))
-		check(t, PurgeVersions(ctx, ours, -time.Minute, ctx.Err))
+		check(t, PurgeVersions(ctx, ours, -time.Minute, spareNone))
 		if left := versions(""); left != all || all < 8 {
 			t.Errorf("of %d versions that are recent, or under a rule, %d are left", all, left)
 		}
 		check(t, admin.SetBucketLifecycle(ctx, "versioned", &lifecycle.Configuration{}))
 		for range 2 {
-			check(t, PurgeVersions(ctx, ours, -time.Minute, ctx.Err))
+			check(t, PurgeVersions(ctx, ours, -time.Minute, spareNone))
 			if got, err := ours.Get(ctx, "live", 0, ToEnd); !bytes.Equal(got, data) || len(names(t, ours, "")) != 1 {
 				t.Errorf("the store has %v: %v", names(t, ours, ""), err)
 			}
@@ -128,3 +128,5 @@ func TestMinIO(t *testing.T) {
 		}
 	})
 }
+
+func spareNone() (func(string) bool, error) { return func(string) bool { return false }, nil }

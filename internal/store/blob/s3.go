@@ -104,7 +104,7 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 	}
 	transport.MaxIdleConnsPerHost = 64
 	transport.DialContext = newDialer().DialContext
-	keys, sender, err := cfg.authorize(ctx, checkListings{transport})
+	keys, sender, err := cfg.authorize(ctx, checkListings{copyReplies{transport}})
 	if err != nil {
 		return nil, err
 	}

@@ -8,36 +8,41 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/lifecycle"
 )
 
 // mostPurged bounds the memory of one round of PurgeVersions.
 const mostPurged = 200_000
 
 // PurgeVersions frees what a bucket with versions has kept of the store's objects for longer than keep since they were deleted.
-// It leaves that to a lifecycle rule for old versions, if there is one, and does nothing if it cannot tell whether there are versions.
-// It asks allowed before each batch, and stops at its error.
-func PurgeVersions(ctx context.Context, store Store, keep time.Duration, allowed func() error) error {
+// A lifecycle rule for old versions sets another time, and is left to do it if it takes them all. It does nothing if it cannot tell whether there are versions.
+// Before each batch it asks what to spare, and stops at an error.
+func PurgeVersions(ctx context.Context, store Store, keep time.Duration, ask func() (spare func(name string) bool, err error)) error {
 	s, prefix := bucketOf(store)
 	if s == nil || !s.keepsVersions(ctx) {
 		return nil
 	}
 	rules, err := s.rules(ctx)
-	if slices.ContainsFunc(rules, func(rule lifecycle.Rule) bool {
-		return strings.EqualFold(rule.Status, "Enabled") && !rule.NoncurrentVersionExpiration.IsDaysNull() && covers(rule, prefix)
-	}) {
-		return nil
+	for _, rule := range rules {
+		if expiry := rule.NoncurrentVersionExpiration; strings.EqualFold(rule.Status, "Enabled") && !expiry.IsDaysNull() && covers(rule, prefix) {
+			if expiry.NewerNoncurrentVersions == 0 && coversAll(rule, prefix) { // an object of ours has only one version
+				return nil
+			}
+			keep = max(keep, time.Duration(min(expiry.NoncurrentDays, 100*365))*24*time.Hour)
+		}
 	}
 	for more := true; more && err == nil; {
 		var old []object
 		old, err = call(ctx, s.endpoints, s.long, sizeUnit, func(ctx context.Context, c *minio.Core) ([]object, error) {
 			return s.oldVersions(ctx, c, prefix, time.Now().Add(-keep))
 		})
-		for more = len(old) == mostPurged; len(old) > 0 && err == nil; old = old[min(DeleteBatch, len(old)):] {
-			if err := allowed(); err != nil {
-				return err
+		more = false
+		for i := 0; i < len(old) && err == nil; i += DeleteBatch {
+			spare, refusal := ask()
+			if refusal != nil {
+				return refusal
 			}
-			err = s.removeAll(ctx, old[:min(DeleteBatch, len(old))])
+			batch := slices.DeleteFunc(old[i:min(i+DeleteBatch, len(old))], func(o object) bool { return spare(strings.TrimPrefix(o.name, prefix)) })
+			more, err = more || len(old) == mostPurged && len(batch) > 0, s.removeAll(ctx, batch)
 		}
 	}
 	if err != nil {

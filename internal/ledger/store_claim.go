@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/store/blob"
+)
+
+// A backup of etcd may be restored beside the cluster that it was taken from, as in a drill. Whatever it wrote to their common
+// store would end that cluster's sandboxes, and its collections would take their packs. So before its first mark it puts
+// a claim there, and waits for a janitor of an earlier era to object.
+const (
+	claimName, objectionName = "claim", "objection"
+	// ClaimInterval is how often a janitor looks for a claim.
+	ClaimInterval = time.Second
+	claimRounds   = 5
+)
+
+// ErrStoreInUse means that a janitor has objected to a claim.
+var ErrStoreInUse = errors.New("the cluster from which etcd's backup was taken is still using the store; stop its janitors, or give this one a copy")
+
+// Unclaimed reports whether no mark has been confirmed since a restore was declared.
+func (m StoreMark) Unclaimed() bool { return m.restoredRev > m.storedRev }
+
+// claimStore fails with ErrStoreInUse, or with ErrConflict once another role has made the claim good.
+func (l *Ledger) claimStore(ctx context.Context, store blob.Store, m StoreMark) error {
+	before, err := getIfAny(ctx, store, objectionName)
+	for round := 0; round < claimRounds && err == nil; round++ {
+		if err := errors.Join(store.Put(ctx, claimName, binary.AppendUvarint(nil, m.Era())), sleep(ctx, ClaimInterval)); err != nil {
+			return err
+		}
+		objection, err := getIfAny(ctx, store, objectionName)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(objection, before) {
+			return ErrStoreInUse
+		}
+		if now, err := l.GetStoreMark(ctx); err == nil && now.Rev != m.Rev {
+			return ErrConflict
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return store.Delete(ctx, claimName)
+}
+
+// ObjectToClaim answers a later era's claim on the store, and reports whether there was one.
+func (l *Ledger) ObjectToClaim(ctx context.Context, store blob.Store) (bool, error) {
+	claim, err := getIfAny(ctx, store, claimName)
+	if err != nil || claim == nil {
+		return false, err
+	}
+	era, _ := binary.Uvarint(claim)
+	if m, err := l.GetStoreMark(ctx); err != nil || m.Era() >= era {
+		return false, err
+	}
+	return true, errors.Join(store.Put(ctx, objectionName, []byte(randomName())), store.Delete(ctx, claimName))
+}
+
+func getIfAny(ctx context.Context, store blob.Store, name string) ([]byte, error) {
+	data, err := store.Get(ctx, name, 0, blob.ToEnd)
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil, nil
+	}
+	return data, err
+}
