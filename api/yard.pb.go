@@ -1614,7 +1614,10 @@ type Target struct {
 	// A call that has waited a second for somebody else to resume the sandbox is INTERRUPTED.
 	// Off, as a rollout should outlast a preemption. Turn it on if the caller has a time limit that cannot stop. It gains no speed.
 	// See journal/e2b-refusals.md.
-	Impatient     bool `protobuf:"varint,70,opt,name=impatient,proto3" json:"impatient,omitempty"`
+	Impatient bool `protobuf:"varint,70,opt,name=impatient,proto3" json:"impatient,omitempty"`
+	// The call waits for somebody else to resume a paused sandbox.
+	// Off, as a call means that the sandbox is wanted. Turn it on for a look that nobody has just asked for. See journal/bugs/watch-undoes-a-pause.md.
+	Passive       bool `protobuf:"varint,75,opt,name=passive,proto3" json:"passive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1680,6 +1683,13 @@ func (x *Target) GetHost() string {
 func (x *Target) GetImpatient() bool {
 	if x != nil {
 		return x.Impatient
+	}
+	return false
+}
+
+func (x *Target) GetPassive() bool {
+	if x != nil {
+		return x.Passive
 	}
 	return false
 }
@@ -5256,6 +5266,8 @@ type Started struct {
 	// It begins later than was asked: a background command keeps only the last 8
 	// MiB of each output until somebody attaches. LIMIT_EXCEEDED takes the place of Exit, and carries it.
 	Cut bool `protobuf:"varint,43,opt,name=cut,proto3" json:"cut,omitempty"`
+	// Some of the output that was asked for is no longer kept, so the stream will end in INTERRUPTED.
+	Gone bool `protobuf:"varint,44,opt,name=gone,proto3" json:"gone,omitempty"`
 	// How many bytes it has had by InputRequest.offset, and one more if they have ended.
 	Fed           uint64 `protobuf:"varint,60,opt,name=fed,proto3" json:"fed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5337,6 +5349,13 @@ func (x *Started) GetStderrOffset() uint64 {
 func (x *Started) GetCut() bool {
 	if x != nil {
 		return x.Cut
+	}
+	return false
+}
+
+func (x *Started) GetGone() bool {
+	if x != nil {
+		return x.Gone
 	}
 	return false
 }
@@ -5924,7 +5943,11 @@ type AttachRequest struct {
 	// As in ExecRequest.
 	Begun bool `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
 	// For a retry: Started has said so.
-	Cut           bool `protobuf:"varint,27,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut bool `protobuf:"varint,27,opt,name=cut,proto3" json:"cut,omitempty"`
+	// The stream ends after Started, and the command stops waiting for callers that have gone.
+	// Off, as a caller that was cut off comes back for its output. Turn it on for one that cannot: a talkative command would stand still for a
+	// minute. See journal/bugs/job-waits-for-a-caller.md.
+	Leave         bool `protobuf:"varint,28,opt,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6004,6 +6027,13 @@ func (x *AttachRequest) GetBegun() bool {
 func (x *AttachRequest) GetCut() bool {
 	if x != nil {
 		return x.Cut
+	}
+	return false
+}
+
+func (x *AttachRequest) GetLeave() bool {
+	if x != nil {
+		return x.Leave
 	}
 	return false
 }
@@ -6095,10 +6125,13 @@ func (x *InputRequest) GetChecksum() uint32 {
 }
 
 type SignalRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Command       string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Signal        int32                  `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Target  *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Signal  int32                  `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Any signal but SIGKILL reaches only the command's first process, and not its group.
+	// Off, as a script's shell would end and leave its children. Docker's layer turns it on. See journal/bugs/docker-main-process.md.
+	Alone         bool `protobuf:"varint,4,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6152,6 +6185,13 @@ func (x *SignalRequest) GetSignal() int32 {
 		return x.Signal
 	}
 	return 0
+}
+
+func (x *SignalRequest) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
 }
 
 type ResizeRequest struct {
@@ -7423,7 +7463,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12\x1a\n" +
-	"\bmanifest\x18y \x01(\tR\bmanifest\"\x86\x01\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\"\xa0\x01\n" +
 	"\x06Target\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -7431,7 +7471,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"generation\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
-	"\timpatient\x18F \x01(\bR\timpatient\"C\n" +
+	"\timpatient\x18F \x01(\bR\timpatient\x12\x18\n" +
+	"\apassive\x18K \x01(\bR\apassive\"C\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
@@ -7757,7 +7798,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"\xf3\x01\n" +
+	"\x05event\"\x87\x02\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
@@ -7767,7 +7808,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\astalled\x18\x14 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12#\n" +
 	"\rstdout_offset\x18) \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18* \x01(\x04R\fstderrOffset\x12\x10\n" +
-	"\x03cut\x18+ \x01(\bR\x03cut\x12\x10\n" +
+	"\x03cut\x18+ \x01(\bR\x03cut\x12\x12\n" +
+	"\x04gone\x18, \x01(\bR\x04gone\x12\x10\n" +
 	"\x03fed\x18< \x01(\x04R\x03fed\"\xcc\x02\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
@@ -7824,7 +7866,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12\x15\n" +
 	"\x06cpu_us\x182 \x01(\x03R\x05cpuUs\x12 \n" +
 	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
-	"\x06reason\x18\b \x01(\tR\x06reason\"\xe3\x01\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\"\xf9\x01\n" +
 	"\rAttachRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12#\n" +
@@ -7832,7 +7874,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rstderr_offset\x18\x04 \x01(\x04R\fstderrOffset\x12\x19\n" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12\x14\n" +
 	"\x05begun\x18\x06 \x01(\bR\x05begun\x12\x10\n" +
-	"\x03cut\x18\x1b \x01(\bR\x03cut\"\xc3\x01\n" +
+	"\x03cut\x18\x1b \x01(\bR\x03cut\x12\x14\n" +
+	"\x05leave\x18\x1c \x01(\bR\x05leave\"\xc3\x01\n" +
 	"\fInputRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -7840,11 +7883,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05close\x18\x04 \x01(\bR\x05close\x12\x1b\n" +
 	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\rR\bchecksumB\t\n" +
-	"\a_offset\"n\n" +
+	"\a_offset\"\x84\x01\n" +
 	"\rSignalRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x16\n" +
-	"\x06signal\x18\x03 \x01(\x05R\x06signal\"\x83\x01\n" +
+	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x14\n" +
+	"\x05alone\x18\x04 \x01(\bR\x05alone\"\x83\x01\n" +
 	"\rResizeRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12+\n" +
