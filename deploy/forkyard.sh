@@ -55,10 +55,13 @@ serve() {
 	exec "$forkyard" "$kind" "${flags[@]}" "${more[@]}"
 }
 
+# A gateway's janitors may be on machines that are yet to start.
+healthy() { answers "$1" || [[ $(curl -s --noproxy '*' -m 2 "$1") == "no janitor is running"* ]]; }
+
 # Unlike etcd and Ceph, it waits only for the $names that dispatch was given.
 await() {
 	local name
-	for name in $names; do retry answers "http://$(monitor "$name")/healthz"; done
+	for name in $names; do retry healthy "http://$(monitor "$name")/healthz"; done
 }
 
 (($# >= 2)) || die "usage: $0 DIR up|start|run|stop|replace|wait [NAME...]"

@@ -28,6 +28,8 @@ const (
 	pingInterval = 250 * time.Millisecond
 	// clusterInterval is how often the gateway asks whose etcd it is.
 	clusterInterval = 500 * time.Millisecond
+	// servingInterval is less than the time between two looks of a janitor.
+	servingInterval = 400 * time.Millisecond
 	// passOverFor is how many seconds clients are asked to prefer other gateways.
 	passOverFor = "2"
 )
@@ -40,6 +42,17 @@ func (g *Gateway) watchCluster(ctx context.Context) {
 		cancel()
 		if wrong := errors.Is(err, ledger.ErrWrongCluster); wrong || err == nil {
 			g.wrongCluster.Store(wrong)
+		}
+	}
+}
+
+// showServing lets times to live and leases run, for as long as this gateway could take their renewals.
+func (g *Gateway) showServing(ctx context.Context) {
+	for delay := time.Duration(0); sleep(ctx, delay) == nil; delay = servingInterval {
+		if g.Ready() == nil {
+			telling, cancel := context.WithTimeout(ctx, lostAfter)
+			_ = g.ledger.NoteServing(telling) // without it, lives only last longer
+			cancel()
 		}
 	}
 }
@@ -71,14 +84,13 @@ func (g *Gateway) pingHosts(ctx context.Context, heard func()) {
 	hosts, _ := g.candidates(wish{}) // without any there is nobody to miss
 	if len(hosts) < 2 {
 		heard()
-		return
 	}
-	for _, i := range rand.Perm(len(hosts))[:2] {
+	for _, i := range rand.Perm(len(hosts))[:min(len(hosts), 2)] {
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, lostAfter)
-			defer cancel()
-			if g.dialer.Ping(ctx, hosts[i].Address) == nil {
+			if g.ping(ctx, hosts[i]) == nil {
 				heard()
+			} else {
+				g.pingUntilReached(ctx, hosts[i])
 			}
 		}()
 	}

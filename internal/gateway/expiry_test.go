@@ -18,8 +18,8 @@ type janitorsClock struct {
 	y *yard
 }
 
-func (c janitorsClock) IsLive(id string) bool {
-	return must(c.y.ledger.GetMember(c.y.t.Context(), ledger.IncarnationID(id))).State == ledger.Live
+func (c janitorsClock) IsFenced(id string) bool {
+	return must(c.y.ledger.GetMember(c.y.t.Context(), ledger.IncarnationID(id))).State == ledger.Fenced
 }
 
 func allOf(overdue []*ledger.Sandbox) []*ledger.Sandbox { return overdue }
@@ -112,5 +112,29 @@ func TestARenewalOfALostSandboxSaysSoAndKeepsIt(t *testing.T) {
 				t.Error("it is not kept for a day")
 			}
 		})
+	}
+}
+
+// SG-6.
+func TestARenewalIsWrittenWhileItsHostIsSuspected(t *testing.T) {
+	y, ctx := newYard(t), t.Context()
+	host := must(y.ledger.Register(ctx, ledger.Member{Name: "cut", Role: ledger.Host, Address: y.hosts["a"].self.Address}))
+	y.save(&ledger.Snapshot{ID: "s"})
+	children, _, err := y.ledger.Fork(ctx, "key", must(y.ledger.GetSnapshot(ctx, "s")), []*ledger.Sandbox{{Incarnation: host.ID, TTL: time.Minute}})
+	box := y.Sandbox(must(children, err)[0].ID)
+	must(0, y.gateway.members.Refresh(ctx))
+	status, _ := y.gateway.members.Get(host.ID)
+	must(0, y.ledger.Suspect(ctx, status))
+	must(0, y.gateway.members.Refresh(ctx))
+
+	answer := make(chan error, 1)
+	go func() {
+		_, err := y.Yard.Update(ctx, &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Hour)})
+		answer <- err
+	}()
+	await(func() bool { return y.record(box).TTL == time.Hour || len(answer) > 0 })
+	must(0, y.ledger.Renew(ctx, host, nil))
+	if err := <-answer; err != nil {
+		t.Errorf("it was not written before the host's return: %v", err)
 	}
 }

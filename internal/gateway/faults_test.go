@@ -83,7 +83,7 @@ func TestAGatewayThatLosesEtcdSendsItsCallsAway(t *testing.T) {
 		}
 		return y.etcd.cut.Load()
 	})
-	await(func() bool { return y.gateway.Healthy() != nil })
+	await(func() bool { return y.gateway.Ready() != nil })
 	for _, path := range []string{"/healthz", "/forkyard.v1.Yard/ListImages"} {
 		call, answer := httptest.NewRequest(http.MethodPost, path, strings.NewReader("{}")), httptest.NewRecorder()
 		call.Header.Set("Content-Type", "application/json")
@@ -110,7 +110,7 @@ func TestAGatewayThatReachesNoHostSendsItsCallsAway(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	y.hosts["a"].deaf.Store(false)
-	await(func() bool { return y.gateway.Healthy() == nil })
+	await(func() bool { return y.gateway.Ready() == nil })
 }
 
 func TestNothingIsSaidOnceEtcdIsLost(t *testing.T) {

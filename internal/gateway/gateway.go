@@ -75,6 +75,8 @@ type Gateway struct {
 
 	// sentAhead has the digests that failover targets are being told to fetch.
 	sentAhead sync.Map
+	// unreached has the incarnations whose last ping has failed, each with its problem once that has lasted.
+	unreached sync.Map
 
 	delays *ledger.Delays
 
@@ -118,6 +120,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	go g.buryDead(ctx)
 	go g.watchCluster(ctx)
 	go g.watchContact(ctx)
+	go g.showServing(ctx)
 	go g.surveyHosts(ctx)
 	return g, prometheus.Register(fleet{g})
 }

@@ -32,7 +32,7 @@ func (g *Gateway) etcdHealth() string {
 
 // storeHealth goes by the janitors' probes, which reach the gateway through etcd.
 func (g *Gateway) storeHealth() string {
-	janitors := g.members.Janitors() // those that cannot reach the store are listed only if none can
+	janitors := g.members.Janitors() // those that cannot reach the store come last
 	switch {
 	case g.etcdHealth() != reachable || len(janitors) == 0:
 		return unknown
@@ -46,7 +46,7 @@ func (g *Gateway) storeHealth() string {
 func (g *Gateway) hostStatuses(hosts []ledger.Status) (all []*api.HostStatus) {
 	for _, s := range hosts {
 		all = append(all, &api.HostStatus{
-			Name: s.Name, Incarnation: string(s.ID), State: g.state(s), Cores: s.Cores, Cpu: s.Class, Load: s.Load, Version: s.Version,
+			Name: s.Name, Incarnation: string(s.ID), State: g.state(s), Cores: s.Cores, Cpu: s.Class, Load: g.loadOf(s), Version: s.Version,
 		})
 	}
 	for _, name := range g.members.Missing() {
@@ -97,10 +97,13 @@ func problemsOf(res *api.StatusResponse) (problems []string) {
 // Ready fails while the gateway cannot reach etcd, or any of several hosts that can. Clients are then better off with another.
 func (g *Gateway) Ready() error { return g.contact.spell.Load().check() }
 
-// Healthy fails while the gateway is not Ready, or the store is away.
+// Healthy fails while the gateway is not Ready, or no janitor reaches the store.
 func (g *Gateway) Healthy() error {
 	if err := g.Ready(); err != nil {
 		return err
+	}
+	if len(g.members.Janitors()) == 0 {
+		return errors.New("no janitor is running")
 	}
 	if g.storeHealth() == unreachable {
 		return errors.New("no janitor can reach the store")

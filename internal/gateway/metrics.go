@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 // hostMetric is one figure of what hosts report with their renewals. A gateway
@@ -20,9 +21,10 @@ func newHostMetric[N uint32 | uint64](name, help string, kind prometheus.ValueTy
 }
 
 var (
-	hostsDesc     = prometheus.NewDesc("forkyard_hosts", "Hosts by state.", []string{"state"}, nil)
-	reachableDesc = prometheus.NewDesc("forkyard_reachable", "1 if etcd or the store is known to answer, and else 0.", []string{"service"}, nil)
-	hostMetrics   = []hostMetric{
+	hostsDesc           = prometheus.NewDesc("forkyard_hosts", "Hosts by state.", []string{"state"}, nil)
+	reachableDesc       = prometheus.NewDesc("forkyard_reachable", "1 if etcd or the store is known to answer, and else 0.", []string{"service"}, nil)
+	janitorProblemsDesc = prometheus.NewDesc("forkyard_janitor_problems", "What is wrong with janitors, such as a task that keeps failing; `forkyard status` says what.", nil, nil)
+	hostMetrics         = []hostMetric{
 		newHostMetric("problems", "What is wrong with it, such as a stall; `forkyard status` says what.", prometheus.GaugeValue,
 			func(load *api.Load) uint32 { return uint32(len(load.GetProblems())) }),
 		newHostMetric("resident_sandboxes", "Sandboxes with processes.", prometheus.GaugeValue, (*api.Load).GetResident),
@@ -43,6 +45,7 @@ type fleet struct{ *Gateway }
 func (fleet) Describe(out chan<- *prometheus.Desc) {
 	out <- hostsDesc
 	out <- reachableDesc
+	out <- janitorProblemsDesc
 	for _, metric := range hostMetrics {
 		out <- metric.desc
 	}
@@ -62,6 +65,13 @@ func (f fleet) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(reachableDesc, prometheus.GaugeValue, value, service)
 	}
+	problems := 0
+	for _, s := range f.members.List() {
+		if s.Role == ledger.Janitor && s.State == ledger.Live {
+			problems += len(s.Load.GetProblems())
+		}
+	}
+	out <- prometheus.MustNewConstMetric(janitorProblemsDesc, prometheus.GaugeValue, float64(problems))
 	for state, count := range states {
 		out <- prometheus.MustNewConstMetric(hostsDesc, prometheus.GaugeValue, float64(count), state)
 	}

@@ -96,6 +96,13 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 		if err != nil {
 			return nil, err
 		}
+		if owner.State == ledger.Dead {
+			if err := g.renewAhead(ctx, *record, req); errors.Is(err, ledger.ErrConflict) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+		}
 		record, p, err := g.follow(ctx, record, owner)
 		if err == nil && record.Destroyed {
 			err = orNotFound(ledger.ErrNotFound, "sandbox", record.ID)
@@ -123,6 +130,23 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 			return nil, err
 		}
 	}
+}
+
+// renewAhead writes req's time to live, before its call waits to learn whether a suspected host is lost.
+func (g *Gateway) renewAhead(ctx context.Context, record ledger.Sandbox, req *api.UpdateRequest) error {
+	if stale := record.Check(req.Target.Generation) != nil; stale || req.Ttl == nil || record.Destroyed {
+		return nil
+	}
+	once := ledger.OnceFor("update", req.Target)
+	if done, err := g.ledger.Spent(ctx, once); err != nil || done { // asked after the record was read, so no later update is undone
+		return err
+	}
+	record.Update(&api.UpdateRequest{Ttl: req.Ttl})
+	err := g.ledger.Commit(ctx, ledger.Commit{Once: ledger.DeriveID(once), Put: []ledger.Record{&record}})
+	if errors.Is(err, ledger.ErrRepeated) {
+		return nil
+	}
+	return err
 }
 
 // TakeSnapshot implements Yard.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -13,31 +13,56 @@ import (
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
-// A chore is a task that nothing waits for, so that its failure would go unnoticed until something is full.
-type choreState struct {
-	failures int // in a row
-	problem  atomic.Pointer[string]
+// A chore is a periodic task. Nothing waits for it, so its failure would go unnoticed until something is full.
+type chore struct {
+	name     string
+	interval time.Duration
+	// It rests this many times as long as it took.
+	rest time.Duration
+	do   func(context.Context) error
+	// onlyFirst leaves it to the first janitor.
+	onlyFirst bool
 }
 
 // choreFailures is more than a short outage, which the status shows by itself, can cause.
 const choreFailures = 3
 
-// chore is ifFirst for a task whose failure is a problem in the status: at once if it lacks a right, and otherwise if it lasts.
-func (j *Janitor) chore(state *choreState, do func(context.Context) error) func(context.Context) error {
-	return func(ctx context.Context) error {
-		j.awaitListed(ctx)
-		err := j.ifFirst(do)(ctx)
-		if state.failures++; err == nil {
-			state.failures = 0
-			state.problem.Store(nil)
-		} else if state.failures >= choreFailures || blob.IsDenied(err) || errors.Is(err, ledger.ErrDenied) {
-			state.problem.Store(&api.FailureOf(err).Message)
+// repeat does a chore until ctx ends, or the janitor must. Its failure is a problem in the status: at once if it lacks
+// a right, and otherwise if it lasts. That puts the janitor behind the others, so it then goes on with that chore whether it is first or not.
+func (j *Janitor) repeat(ctx context.Context, c chore) error {
+	for failures := 0; ctx.Err() == nil; {
+		began, interval := time.Now(), c.interval
+		var err error
+		if _, failing := j.failing.Load(c.name); failing || !c.onlyFirst || j.isFirst() {
+			err = c.do(ctx)
 		}
-		return err
+		if errors.Is(err, ledger.ErrWrongCluster) || errors.Is(err, ledger.ErrTooOld) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("janitor: "+c.name, "err", err)
+		}
+		if failures++; err == nil || j.isReported(err) {
+			failures = 0
+			j.failing.Delete(c.name)
+		} else if failures >= choreFailures || blob.IsDenied(err) || errors.Is(err, ledger.ErrDenied) {
+			j.failing.Store(c.name, fmt.Sprintf("%s: %.500s", c.name, api.FailureOf(err).Message))
+			interval = min(interval, collectInterval)
+		}
+		select {
+		case <-time.After(max(interval, min(c.rest*time.Since(began), 20*c.interval))):
+		case <-ctx.Done():
+		}
 	}
+	return nil
 }
 
-// awaitListed waits until the janitor can tell whether it is first. One that has just started would otherwise sit out a whole interval.
+// isReported reports whether the status has the cause of a chore's failure already.
+func (j *Janitor) isReported(err error) bool {
+	return j.stranded.Load() || slices.ContainsFunc([]error{errRestored, errWrongStore, ledger.ErrStoreInUse, blob.ErrLifecycle}, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// awaitListed waits until the janitor can tell whether it is first.
 func (j *Janitor) awaitListed(ctx context.Context) {
 	isSelf := func(s ledger.Status) bool {
 		self := j.self.Load()

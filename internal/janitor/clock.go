@@ -20,7 +20,7 @@ const longestGap = 4 * failoverInterval
 // delete what is still wanted. Times to live end by the wall clock of whoever set
 // them, so it also asks etcd's revisions, timed on the monotonic clock, how old they
 // really are. Janitors hand those ages on, but the time for which none ran does not count:
-// no clock can tell a cluster that was off from one whose clocks were wrong. Nor does an outage of etcd,
+// no clock can tell a cluster that was off from one whose clocks were wrong. Nor does an outage of etcd or of all gateways,
 // in which nobody can renew or pause anything.
 type clock struct {
 	members *ledger.Members
@@ -110,13 +110,27 @@ func (c *clock) inherit(ages []ledger.Age) bool {
 	return true
 }
 
+// tick returns what lets time count, as far as a gateway has served since its last call.
+func (j *Janitor) tick() func(context.Context) error {
+	var last int64
+	return func(ctx context.Context) error {
+		served, err := j.ledger.LastServed(ctx)
+		if err == nil && (served != last || served == 0) {
+			last = served
+			j.clock.note()
+		}
+		return err
+	}
+}
+
 // handOnAges takes over the last janitor's ages, and from then on writes this one's down if it is the first.
 func (j *Janitor) handOnAges() func(context.Context) error {
 	inherited := false
-	write := j.ifFirst(func(ctx context.Context) error { return j.ledger.PutAges(ctx, j.clock.ages()) })
 	return func(ctx context.Context) error {
-		if inherited {
-			return write(ctx)
+		if inherited && j.isFirst() {
+			return j.ledger.PutAges(ctx, j.clock.ages())
+		} else if inherited {
+			return nil
 		}
 		ages, err := j.ledger.GetAges(ctx)
 		inherited = err == nil && j.clock.inherit(ages)
@@ -127,10 +141,10 @@ func (j *Janitor) handOnAges() func(context.Context) error {
 // Now implements ledger.Clock.
 func (c *clock) Now() time.Time { return c.wall() }
 
-// IsLive implements ledger.Clock.
-func (c *clock) IsLive(incarnation string) bool {
+// IsFenced implements ledger.Clock.
+func (c *clock) IsFenced(incarnation string) bool {
 	status, _ := c.members.Get(ledger.IncarnationID(incarnation))
-	return status.State == ledger.Live
+	return status.State == ledger.Fenced
 }
 
 // Over implements ledger.Clock.

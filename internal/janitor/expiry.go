@@ -1,6 +1,7 @@
 package janitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,20 +26,33 @@ const (
 	hostsAtOnce  = 128
 )
 
-// refusals are the times in which etcd was so full that renewals may have been refused.
+// refusals are the times in which etcd was so full that renewals may have been refused, and those in which calls have waited for a suspected host.
 type refusals struct {
-	mu    sync.Mutex
-	waits ledger.Waits
+	mu        sync.Mutex
+	waits     ledger.Waits
+	suspected map[ledger.IncarnationID]*ledger.Waits
 }
 
 // noteRefusals is for every janitor, as any may become the first.
 func (j *Janitor) noteRefusals(context.Context) error {
+	r, since := &j.refusals, time.Now().Add(-2*expiryInterval)
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if j.ledger.Crowded() {
-		j.refusals.mu.Lock()
-		defer j.refusals.mu.Unlock()
-		j.refusals.waits.Add(time.Now().Add(-2 * expiryInterval))
+		r.waits.Add(since)
 	}
+	suspected := map[ledger.IncarnationID]*ledger.Waits{}
+	for _, s := range j.members.List() {
+		if suspected[s.ID] = r.of(s.ID); s.State == ledger.Dead {
+			suspected[s.ID].Add(since)
+		}
+	}
+	r.suspected = suspected
 	return nil
+}
+
+func (r *refusals) of(host ledger.IncarnationID) *ledger.Waits {
+	return cmp.Or(r.suspected[host], new(ledger.Waits))
 }
 
 // An expiry is one round of ending what is past its time to live (ledger/expiry.go).
@@ -87,7 +101,7 @@ func (e *expiry) judge(ctx context.Context, overdue []*ledger.Sandbox) (doomed [
 	byHost := map[ledger.IncarnationID][]*ledger.Sandbox{}
 	e.refusals.mu.Lock()
 	for _, s := range overdue {
-		if !e.silent[s.Incarnation] && ledger.HadItsTime(s.TTL, s.Expires, &e.refusals.waits) {
+		if !e.silent[s.Incarnation] && ledger.HadItsTime(s.TTL, s.Expires, &e.refusals.waits, e.refusals.of(s.Incarnation)) {
 			byHost[s.Incarnation] = append(byHost[s.Incarnation], s)
 		}
 	}

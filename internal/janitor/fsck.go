@@ -359,7 +359,7 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	}
 	for _, s := range runners {
 		for _, id := range s.Running {
-			if j.clock.IsLive(string(s.Incarnation)) && !slices.Contains(s.Root.Packs, id) {
+			if host, _ := j.members.Get(s.Incarnation); host.State == ledger.Live && !slices.Contains(s.Root.Packs, id) {
 				users[id] = append(users[id], "running "+s.String())
 			}
 		}

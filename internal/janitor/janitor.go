@@ -12,6 +12,8 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,8 +84,9 @@ type Janitor struct {
 	// storeUnchecked says that checkStore has not succeeded since the janitor last registered.
 	storeUnchecked atomic.Bool
 	// lifecycleProblem is set while a rule of the bucket can destroy saved state.
-	lifecycleProblem              atomic.Pointer[string]
-	purging, forgetting, expiring choreState
+	lifecycleProblem atomic.Pointer[string]
+	// failing has the problem of each chore that has one, by its name.
+	failing sync.Map
 	// chunks returns a new reader for each job, which cannot hide damage in the store.
 	chunks func() (snapshot.Reader, error)
 	// doubt is cache.DoubtFor, but in tests.
@@ -125,50 +128,49 @@ func (j *Janitor) Run(parent context.Context) error {
 	defer stop(nil)
 	var tasks sync.WaitGroup
 	every := func(name string, interval, rest time.Duration, do func(context.Context) error) {
+		tasks.Go(func() { stop(j.repeat(ctx, chore{name: name, interval: interval, rest: rest, do: do})) })
+	}
+	ifFirst := func(name string, interval, rest time.Duration, do func(context.Context) error) {
 		tasks.Go(func() {
-			for ctx.Err() == nil {
-				began := time.Now()
-				if err := do(ctx); errors.Is(err, ledger.ErrWrongCluster) || errors.Is(err, ledger.ErrTooOld) {
-					stop(err)
-				} else if err != nil && ctx.Err() == nil {
-					slog.Warn("janitor: "+name, "err", err)
-				}
-				select {
-				case <-time.After(max(interval, min(rest*time.Since(began), 20*interval))):
-				case <-ctx.Done():
-				}
-			}
+			stop(j.repeat(ctx, chore{name: name, interval: interval, rest: rest, do: do, onlyFirst: true}))
+		})
+	}
+	// A janitor that has just started would sit out a whole interval of these.
+	atOnceIfFirst := func(name string, interval, rest time.Duration, do func(context.Context) error) {
+		tasks.Go(func() {
+			j.awaitListed(ctx)
+			ifFirst(name, interval, rest, do)
 		})
 	}
 	every("renewing", ledger.RenewInterval, 0, j.renew)
 	every("probing the store", probeInterval, 0, j.probeStore)
 	every("looking for claims", ledger.ClaimInterval, 0, j.objectToClaim)
 	every("the bucket's rules", lifecycleInterval, 0, j.checkLifecycle)
-	every("the bucket's old versions", purgeInterval, restFactor, j.chore(&j.purging, j.purgeVersions))
-	failover := newFailover(j.ledger, j.members, j.revoke)
+	atOnceIfFirst("the bucket's old versions", purgeInterval, restFactor, j.purgeVersions)
+	failover, tick := newFailover(j.ledger, j.members, j.revoke), j.tick()
 	failover.renews = true
 	every("failover", failoverInterval, 0, func(ctx context.Context) error {
 		err := failover.step(ctx)
 		if time.Since(failover.written) < lateAfter { // an etcd that takes no writes renews no life
-			j.clock.note()
+			err = errors.Join(err, tick(ctx))
 		}
 		return err
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
-	every("expiry", expiryInterval, 0, j.chore(&j.expiring, j.expire))
-	every("runs", expiryInterval, 0, j.ifFirst(j.tendRuns()))
-	every("tidying", tidyInterval, 0, j.ifFirst((&tidier{ledger: j.ledger, clock: j.clock}).step))
-	every("compacting history", historyInterval, 0, j.chore(&j.forgetting, (&history{ledger: j.ledger}).checkedStep))
-	every("sweeping terms", historyInterval, 0, j.ifFirst(j.sweepTerms()))
-	every("marking the store", markInterval, 0, j.ifFirst(j.markOnDemand))
-	every("collection", collectInterval, restFactor, j.ifFirst(j.collectInBackground()))
-	every("compaction", compactInterval, restFactor, j.ifFirst(j.compactInBackground))
+	ifFirst("expiry", expiryInterval, 0, j.expire)
+	ifFirst("runs", expiryInterval, 0, j.tendRuns())
+	ifFirst("tidying", tidyInterval, 0, (&tidier{ledger: j.ledger, clock: j.clock}).step)
+	atOnceIfFirst("compacting history", historyInterval, 0, (&history{ledger: j.ledger}).checkedStep)
+	ifFirst("sweeping terms", historyInterval, 0, j.sweepTerms())
+	ifFirst("marking the store", markInterval, 0, j.markOnDemand)
+	ifFirst("collection", collectInterval, restFactor, j.collectInBackground())
+	ifFirst("compaction", compactInterval, restFactor, j.compactInBackground)
 	if j.config.Capacity > 0 {
-		every("measuring", measureInterval, restFactor, j.ifFirst(func(ctx context.Context) error {
+		ifFirst("measuring", measureInterval, restFactor, func(ctx context.Context) error {
 			_, err := j.measure(ctx)
 			return err
-		}))
+		})
 	}
 	tasks.Wait()
 
@@ -225,11 +227,13 @@ func (j *Janitor) load() *api.Load {
 	if j.storeInUse.Load() {
 		load.Problems = append(load.Problems, ledger.ErrStoreInUse.Error())
 	}
-	for _, problem := range []*string{j.lifecycleProblem.Load(), j.purging.problem.Load(), j.forgetting.problem.Load(), j.expiring.problem.Load()} {
-		if problem != nil {
-			load.Problems = append(load.Problems, *problem)
-		}
+	if problem := j.lifecycleProblem.Load(); problem != nil {
+		load.Problems = append(load.Problems, *problem)
 	}
+	for _, problem := range j.failing.Range {
+		load.Problems = append(load.Problems, problem.(string))
+	}
+	slices.Sort(load.Problems)
 	return load
 }
 
@@ -249,18 +253,13 @@ func (j *Janitor) probeStore(ctx context.Context) error {
 	return err
 }
 
-// ifFirst does a task only if no live janitor comes before this one.
-func (j *Janitor) ifFirst(do func(context.Context) error) func(context.Context) error {
-	return func(ctx context.Context) error {
-		self, all := j.self.Load(), j.members.Janitors()
-		for len(all) > 1 && all[0].Name == all[1].Name { // one that has crashed still looks live
-			all = all[1:]
-		}
-		if self != nil && len(all) > 0 && all[0].ID == self.ID {
-			return do(ctx)
-		}
-		return nil
+// isFirst reports whether no live janitor comes before this one.
+func (j *Janitor) isFirst() bool {
+	self, all := j.self.Load(), j.members.Janitors()
+	for len(all) > 1 && all[0].Name == all[1].Name { // one that has crashed still looks live
+		all = all[1:]
 	}
+	return self != nil && len(all) > 0 && all[0].ID == self.ID
 }
 
 // Measure implements api.Janitor.
@@ -277,13 +276,16 @@ func (j *Janitor) Measure(ctx context.Context, req *api.MeasureRequest) (*api.Me
 	return &api.MeasureResponse{StoredBytes: storage.Stored, Replicated: blob.Replicated(j.store)}, nil
 }
 
-// Healthy fails while the janitor cannot reach etcd or the store. It never waits.
+// Healthy fails while the janitor cannot reach etcd or the store, or has another problem. It never waits.
 func (j *Janitor) Healthy() error {
 	switch {
 	case j.ledger.Silence() > ledger.DefaultTerm:
 		return errors.New("the janitor cannot reach etcd")
 	case j.stranded.Load():
 		return errors.New("the janitor cannot reach the store")
+	}
+	if problems := j.load().Problems; len(problems) > 0 {
+		return errors.New(strings.Join(problems, "\n"))
 	}
 	return nil
 }

@@ -89,11 +89,11 @@ func (c *change) reindex(before, after []string) {
 	}
 }
 
-// probes reads the guards' keys at rev.
-func (c *change) probes(rev int64) []kv.Op {
+// probes reads the guards' keys.
+func (c *change) probes() []kv.Op {
 	ops := make([]kv.Op, len(c.guards))
 	for i, guard := range c.guards {
-		ops[i] = kv.Get(guard.Key).At(rev)
+		ops[i] = kv.Get(guard.Key)
 		ops[i].KeysOnly = !errors.Is(c.refusals[i], errGroupChanged)
 	}
 	return ops

@@ -8,7 +8,7 @@ import (
 // After any of these but ErrUnknown, a write did not happen and never will.
 var (
 	// ErrUnknown means that a write may have happened, or still may. That is so
-	// when its context ended first, or when etcd lost the history that would
+	// when its context ended first, or when etcd lost the lane that would
 	// tell. To settle a save, close its upload and read the record again.
 	ErrUnknown = errors.New("the write's outcome is unknown")
 	// ErrUnavailable means that the context ended before etcd answered.

@@ -11,7 +11,7 @@ import (
 )
 
 // An expiry cannot be undone, so it needs evidence that the owner has let the life run out (journal/expiry.md, test/model/expiry.pml):
-//   - A renewal is one write by a gateway, which waits for no host and no store.
+//   - A renewal is one write by a gateway, which waits for no host and no store. A life counts only while some gateway can write.
 //   - A sandbox that is running ends only once its host agrees, which does not count the time for which it kept the owner waiting.
 //   - One that is not running has no such witness. It lapses, and is removed a day later unless it is renewed or resumed.
 
@@ -48,7 +48,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 		for _, s := range records {
 			switch {
 			case !overdue(s):
-			case !s.Paused() && s.Failed == nil && clock.IsLive(string(s.Incarnation)):
+			case !s.Paused() && s.Failed == nil && !clock.IsFenced(string(s.Incarnation)):
 				running = append(running, s)
 			case s.Spec.GetPauseOnExpiry(): // it is as good as paused
 			case s.lapsed:

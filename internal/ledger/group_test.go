@@ -197,7 +197,7 @@ func TestPagesRunThroughGroupsAndThoseThatLeft(t *testing.T) {
 type overUpTo int64
 
 func (overUpTo) Now() time.Time                                      { return time.Now().Add(2 * time.Hour) }
-func (overUpTo) IsLive(string) bool                                  { return true }
+func (overUpTo) IsFenced(string) bool                                { return false }
 func (c overUpTo) Over(rev int64, _ time.Duration, _ time.Time) bool { return rev <= int64(c) }
 
 func TestOnlyARenewalLengthensAMembersLife(t *testing.T) {

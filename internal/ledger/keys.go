@@ -42,13 +42,14 @@ const (
 	sandboxExpiryPrefix  = "fy/e/" // + time + id
 	snapshotExpiryPrefix = "fy/d/" // + time + id
 
-	memberPrefix      = "fy/m/" // + incarnation: exists until it is fenced
-	beatPrefix        = "fy/b/" // + incarnation: its load; exists while it is live
-	reservationPrefix = "fy/v/" // + incarnation
-	gatewayPrefix     = "fy/g/" // + address: when it last announced itself
-	missingPrefix     = "fy/h/" // + name: a host that has died and not come back
-	delayPrefix       = "fy/q/" // + a random name: labels whose forks should wait
-	lanePrefix        = "fy/w/" // + a random name
+	memberPrefix      = "fy/m/"  // + incarnation: exists until it is fenced
+	beatPrefix        = "fy/b/"  // + incarnation: its load; exists while it is live
+	reservationPrefix = "fy/v/"  // + incarnation
+	gatewayPrefix     = "fy/g/"  // + address: when it last announced itself
+	missingPrefix     = "fy/h/"  // + name: a host that has died and not come back
+	delayPrefix       = "fy/q/"  // + a random name: labels whose forks should wait
+	lanePrefix        = "fy/w/"  // + a random name
+	refusalPrefix     = "fy/w/~" // + a lane's name + a place in its batches. It is empty, so no build takes it for a lane.
 
 	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
 	runPrefix  = "fy/run/"  // + the hash of a name: its lease
@@ -59,6 +60,7 @@ const (
 	imagesKey     = "fy/images" // put with any image, from level 2 on
 	capacityKey   = "fy/capacity"
 	usageKey      = "fy/usage"
+	servedKey     = "fy/served" // put all the time by each gateway that takes calls
 	agesKey       = "fy/ages"
 	markKey       = "fy/mark"
 	storedMarkKey = "fy/mark-stored"

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
@@ -16,9 +17,9 @@ import (
 // Writes go through a few lanes. A lane is a key of this process's own, which
 // every batch on it compares and then puts, with the batch's number. So of all
 // the tries ever sent against one revision of that key at most one is applied,
-// and the key says which, and at what revision. Reading a change's guards just
-// before that revision gives its exact outcome, whatever has happened to its
-// records since.
+// and the key says which, and at what revision. A change that is refused puts a
+// key of its own in that revision. So its outcome is known whatever has happened
+// to its records since, and to etcd's history.
 const (
 	// A lane is given up long before a janitor would remove its key.
 	laneIdle     = 10 * time.Minute
@@ -79,7 +80,7 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 		// The key was removed or etcd was restored, and the evidence went with it.
 		ln.key = ""
 		if unsure {
-			return fmt.Errorf("%w: its lane is gone", ErrUnknown)
+			return errLaneGone
 		}
 		return l.send(ctx, ln, batch)
 	}
@@ -88,7 +89,7 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 		// A batch that had been given up landed, so no try of this one can.
 		return l.send(ctx, ln, batch)
 	}
-	return l.replay(ctx, now.Rev, batch)
+	return l.replay(ctx, ln, batch)
 }
 
 // sendSingly is send for a batch that etcd has rejected, so that only the change that is to blame fails.
@@ -96,10 +97,8 @@ func (l *Ledger) sendSingly(ctx context.Context, ln *lane, batch []*request, rej
 	if len(batch) == 1 {
 		return invalid("%v", rejection)
 	}
-	for i, r := range batch {
-		if err := l.send(ctx, ln, batch[i:i+1]); err != nil {
-			r.err = err
-		}
+	for i := range batch {
+		l.sendPart(ctx, ln, batch[i:i+1])
 	}
 	return nil
 }
@@ -120,8 +119,8 @@ func (ln *lane) value() []byte {
 func (ln *lane) txn(batch []*request) kv.Txn {
 	txn := kv.Txn{If: []kv.Cmp{kv.Unchanged(ln.key, ln.rev)}, Else: []kv.Op{kv.Get(ln.key)}}
 	var hints []string
-	for _, r := range batch {
-		txn.Then = append(txn.Then, kv.Nest(kv.Txn{If: r.guards, Then: r.writes, Else: r.probes(0)}))
+	for i, r := range batch {
+		txn.Then = append(txn.Then, kv.Nest(kv.Txn{If: r.guards, Then: r.writes, Else: append(r.probes(), kv.Put(ln.refusalKey(i), nil))}))
 		hints = append(hints, r.hints...)
 	}
 	always := []kv.Op{kv.Put(ln.key, ln.value())}
@@ -154,23 +153,53 @@ func (l *Ledger) openLane(ctx context.Context, ln *lane) error {
 	return nil
 }
 
-// replay finds the outcomes of a batch that landed at rev, but whose reply was lost.
-func (l *Ledger) replay(ctx context.Context, rev int64, batch []*request) error {
-	var ops []kv.Op
-	for _, r := range batch {
-		ops = append(ops, r.probes(rev-1)...)
+// refusalKey is put whenever the change at that place in a batch is refused.
+func (ln *lane) refusalKey(place int) string { return refusalPrefix + ln.name + strconv.Itoa(place) }
+
+// replay finds the outcomes of the lane's last batch, whose reply was lost. What was refused is sent again, to learn why.
+func (l *Ledger) replay(ctx context.Context, ln *lane, batch []*request) error {
+	res, err := l.read(ctx, kv.Get(ln.key).Keys(), kv.Prefix(refusalPrefix+ln.name).Keys())
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrUnknown, err.Error())
 	}
-	var replies []kv.Reply
-	for chunk := range slices.Chunk(ops, kv.MaxOps) {
-		res, err := l.read(ctx, chunk...)
-		if err != nil {
-			return fmt.Errorf("%w: %s", ErrUnknown, err.Error())
+	if res.Replies[0].One().Rev != ln.rev {
+		return errLaneGone
+	}
+	refusedAt := revisions(res.Replies[1].Pairs)
+	var refused []*request
+	for i, r := range batch {
+		if r.rev = ln.rev; refusedAt[ln.refusalKey(i)] == ln.rev {
+			refused = append(refused, r)
 		}
-		replies = append(replies, res.Replies...)
 	}
-	for _, r := range batch {
-		r.rev, r.err = rev, r.verdict(replies)
-		replies = replies[len(r.guards):]
+	if len(refused) > 0 {
+		l.sendPart(ctx, ln, refused)
 	}
 	return nil
+}
+
+var errLaneGone = fmt.Errorf("%w: its lane is gone", ErrUnknown)
+
+// sendPart is send for some of a batch, whose failure is not the others'.
+func (l *Ledger) sendPart(ctx context.Context, ln *lane, part []*request) {
+	if err := l.send(ctx, ln, part); err != nil {
+		for _, r := range part {
+			r.err = err
+		}
+	}
+}
+
+// removeRefusals deletes the keys that outlive their lanes.
+func (l *Ledger) removeRefusals(ctx context.Context) error {
+	return l.sweep(ctx, kv.Prefix(refusalPrefix).Keys(), func(pairs []kv.Pair) error {
+		lanes, err := l.readOne(ctx, kv.Op{Key: lanePrefix, End: refusalPrefix}.Keys())
+		if err != nil {
+			return err
+		}
+		open := revisions(lanes.Pairs)
+		return l.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
+			name := suffix(p.Key, refusalPrefix, 0)
+			return open[lanePrefix+name[:min(len(name), nameLen)]] != 0
+		}))
+	})
 }

@@ -98,3 +98,23 @@ func TestARecordThatCannotBeChangedStopsNoOthersExpiry(t *testing.T) {
 		t.Error("the other sandbox has not expired")
 	}
 }
+
+// SG-4.
+func TestALostReplyIsSettledWithoutEtcdsHistory(t *testing.T) {
+	f := setUp(t)
+	fresh, stale := f.fork(1, Sandbox{Incarnation: f.a.ID})[0], f.fork(1, Sandbox{Incarnation: f.a.ID})[0]
+	wantErr(t, "another's write", f.put(nil, new(*stale)), nil)
+	f.etcd.onNextWrite(func(_ context.Context, txn kv.Txn) (kv.Result, error) {
+		return kv.Result{}, errors.Join(f.CompactHistory(f.ctx, must(f.etcd.Store.Txn(f.ctx, txn)).Rev), context.DeadlineExceeded)
+	})
+	errs := f.putEach(f.a, pack.UploadID{}, []*Sandbox{fresh, stale}, func(s *Sandbox) { s.Incarnation = "" })
+	wantErr(t, "the pause that landed", errs[0], nil)
+	wantErr(t, "the one that was refused", errs[1], ErrConflict)
+
+	for range 3 {
+		wantErr(t, "tidying", f.otherProcess(t).Tidy(f.ctx, kvtest.At(time.Now().Add(2*laneLifetime))), nil)
+	}
+	if n := f.count(refusalPrefix); n > 0 {
+		t.Errorf("%d refusals outlive their lanes", n)
+	}
+}

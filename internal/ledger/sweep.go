@@ -21,8 +21,8 @@ type Clock interface {
 	Now() time.Time
 	// Over judges a lifetime that was written at rev.
 	Over(rev int64, life time.Duration, end time.Time) bool
-	// IsLive reports whether the incarnation with that id was live when it was last looked at.
-	IsLive(incarnation string) bool
+	// IsFenced reports whether the incarnation with that id was fenced when it was last looked at. One that is only suspected may come back.
+	IsFenced(incarnation string) bool
 }
 
 // due reads the entries of a time index that are due at now.
@@ -93,6 +93,7 @@ func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 	return errors.Join(
 		l.closeOrphanedUploads(ctx),
 		l.removeStamps(ctx),
+		l.removeRefusals(ctx),
 		l.sweep(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {
 			return inChunks(ctx, hints, kv.MaxOps/2, func(ctx context.Context, _ int, hints []kv.Pair) error {
 				return l.retireFamilies(ctx, hints, now)

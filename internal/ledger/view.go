@@ -159,21 +159,23 @@ func (v *view) setBeats(old *view, beats []kv.Pair) error {
 // List returns the members in order of name, and of each name the newest live one last. Callers must not change the slice.
 func (m *Members) List() []Status { return m.view.Load().list }
 
-// Janitors returns the live janitors that can reach the right store, in order of name, or all live ones if none can.
+// Janitors returns the live janitors that have no problem, in order of name. If all have one it returns all, those that reach the store first.
 // It leaves out those that are too old for the cluster's level.
 func (m *Members) Janitors() []Status {
-	var able, stranded []Status
+	var able, troubled, stranded []Status
 	for _, s := range m.List() {
 		switch {
 		case s.Role != Janitor || s.State != Live || s.Level < m.ledger.Level():
-		case s.Load.GetStranded(), len(s.Load.GetProblems()) > 0:
+		case s.Load.GetStranded():
 			stranded = append(stranded, s)
+		case len(s.Load.GetProblems()) > 0:
+			troubled = append(troubled, s)
 		default:
 			able = append(able, s)
 		}
 	}
 	if len(able) == 0 {
-		return stranded
+		return append(troubled, stranded...)
 	}
 	return able
 }

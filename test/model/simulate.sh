@@ -58,7 +58,7 @@ run_bugs() {
 	plant "a pending fork's children show" ledger/roots.go '/hidden\[suffix/d'
 	plant "an undone fork goes on" ledger/fork.go '/kv.Unchanged(pendingPrefix/d'
 	plant "a retry is not told from its first try" ledger/lane.go 's/If: \[\]kv.Cmp{kv.Unchanged(ln.key, ln.rev)}, //'
-	plant "a lost reply counts as success" ledger/lane.go 's/r.rev, r.err = rev, r.verdict(replies)/r.rev = rev/'
+	plant "a lost reply counts as success" ledger/lane.go 's/if len(refused) > 0 {/if false {/'
 	plant "an abandoned batch is taken for this one" ledger/lane.go 's/if m.Batch != ln.batch {/if false {/'
 	plant "a member that splits off stays in its group" ledger/group_writes.go 's/; m.deletes || m.leaves {/; m.deletes {/'
 	plant "a member that splits off gets no record" ledger/group_writes.go '/c.takeOver(&alone)/d'

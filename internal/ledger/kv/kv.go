@@ -44,13 +44,13 @@ const (
 	MaxOps = 128
 	// MaxNested bounds a transaction that nests others.
 	MaxNested = 40
-	// MaxNestedCmps bounds the comparisons and Else of a nested transaction.
-	MaxNestedCmps = 48
+	// MaxNestedCmps bounds the comparisons of a nested transaction. Its Else may be one longer.
+	MaxNestedCmps = 47
 	// MaxNestedWrites bounds the Then of a nested transaction, which is sent in
 	// groups of groupSize.
 	MaxNestedWrites = MaxNestedCmps * groupSize
 
-	groupSize = MaxOps - MaxNested - MaxNestedCmps
+	groupSize = MaxOps - MaxNested - MaxNestedCmps - 1
 )
 
 // Txn applies Then if every comparison holds, and Else otherwise. Comparisons

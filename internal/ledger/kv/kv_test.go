@@ -95,6 +95,7 @@ func TestLimitsFitADefaultEtcd(t *testing.T) {
 	for i := range kv.MaxNestedCmps {
 		full.If, full.Else = append(full.If, kv.Absent(fmt.Sprint("k", i))), append(full.Else, kv.Get("k"))
 	}
+	full.Else = append(full.Else, kv.Put("refused", nil))
 	outer := kv.Txn{Then: []kv.Op{kv.Nest(full)}}
 	for len(outer.Then) < kv.MaxNested {
 		outer.Then = append(outer.Then, kv.Nest(kv.Txn{}))

@@ -16,6 +16,11 @@ const ProbeTimeout = 10 * time.Second
 
 // Probe returns nil if the store answers. It asks for an object that never exists.
 func Probe(ctx context.Context, store Store) error {
+	if s, _ := bucketOf(store); s == nil { // only a bucket counts its own silence
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, ProbeTimeout)
+		defer cancel()
+	}
 	if _, err := store.Get(asProbe(ctx), "probe", 0, 1); !errors.Is(err, ErrNotFound) {
 		return err
 	}

@@ -11,5 +11,5 @@ func (at At) Now() time.Time { return time.Time(at) }
 // Over implements ledger.Clock.
 func (at At) Over(_ int64, _ time.Duration, end time.Time) bool { return !end.After(at.Now()) }
 
-// IsLive implements ledger.Clock.
-func (At) IsLive(string) bool { return true }
+// IsFenced implements ledger.Clock.
+func (At) IsFenced(string) bool { return false }
