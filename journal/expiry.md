@@ -40,7 +40,7 @@ What stays: the janitor's [ages](clocks.md), which leave out an outage of etcd, 
 
 **Old roles.** A host that does not know `Overdue` counts as agreeing, which is what happened before. An old role that rewrites a record drops `lapsed`, and the sandbox lapses once more. So nothing here waits for the cluster's level.
 
-**What no rule can see.** An owner who cannot reach any gateway looks like one who has gone. A renewal of a sandbox whose host has just died waits for the failover, about 10 s, so as to report the loss.
+**What no rule can see.** An owner who cannot reach [gateways that work](bugs/renewals-that-could-not-land.md) looks like one who has gone. A renewal of a sandbox whose host has just died waits for the failover, about 10 s, so as to report the loss.
 
 **Tests.** The marked tests of all the ids failed before, and pass unchanged. ZO-5's required a drained sandbox to be gone after three lives; `test_a_drained_sandbox_is_kept_for_a_day_past_its_time` replaces it, and
 `TestALifeDoesNotCountTheTimeThatItsOwnerWaited` has outages that recur. Tests of the removed mechanisms went with them.

@@ -26,3 +26,4 @@ Nor is a claim made if nothing shows the drill that it is a restore: etcd has th
 A drill still revokes the real hosts' terms in the store once, so for up to 20 s they could not ride out a loss of etcd.
 
 **Test.** `TestADrillOnTheRealStoreHarmsNothing`, which failed without the fix.
+The check's script for OT-5 now ends undecided, as it needs the drill's resume to succeed.
