@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Ids.** GD-1.
+**Ids.** GD-1, and BA-9, which its first fix caused.
 
 **Found by** the independent check of afa1f0ce.
 
@@ -17,3 +17,6 @@ The heads of a service's *answers* are not charged. No program chooses those.
 **Test.** `TestHeadsThatWaitTakeBoundedMemory` took 250 MiB in each of its three forms without the fix.
 
 **Cost.** One more pass over each head. A malformed first line gets its 400 only once the head has ended.
+
+**Attempts to break it.** The independent check of e42f815f filled the pool from one sandbox, and a neighbour's request with a token of 4 KiB waited (BA-9). A sandbox now has an eighth of the pool, and waits for that in its own time: `TestOneSandboxLeavesRoomForOthersHeads`.
+Eight such sandboxes still hold up others' large heads, whose commands are then `Interrupted`.

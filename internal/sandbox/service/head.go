@@ -2,6 +2,7 @@ package service
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +18,9 @@ const (
 	maxHeaderBytes = 64 << 10
 	// What a parsed head takes for each of its bytes and lines, with the copies that sending it makes.
 	bytesPerHeadByte, bytesPerHeadLine = 4, 192
-	// A try may take headAllowance for a head. All of a host's share headMemory for the rest.
-	headAllowance, headMemory = 16 << 10, 64 << 20
+	// A try may take headAllowance for a head. All of a host's share headMemory for the rest, and one sandbox's get
+	// headShare of that, which is more than any head takes.
+	headAllowance, headShare, headMemory = 16 << 10, 8 << 20, 64 << 20
 	// parsers is how many heads of a host are checked at once.
 	parsers = 4
 )
@@ -69,13 +71,20 @@ func (x *exchange) checkHead(more func() error) (body io.Reader, expectsContinue
 	return body, expectsContinue, nil
 }
 
-// holdHead charges a try for a head of that cost. The caller calls done.
-func (h *Host) holdHead(cost int64) (done func(), err error) {
+// holdHead charges a try for a head of that cost. The caller calls done. A wait for the sandbox's own share excuses nothing.
+func (t *Table) holdHead(ctx context.Context, cost int64) (done func(), err error) {
 	if cost -= headAllowance; cost <= 0 {
 		return func() {}, nil
 	}
-	if !h.heads.TryAcquire(cost) {
+	if err := t.heads.Acquire(ctx, cost); err != nil {
+		return nil, err
+	}
+	if !t.host.heads.TryAcquire(cost) {
+		t.heads.Release(cost)
 		return nil, unreachable{errNoRoomForHeads}
 	}
-	return func() { h.heads.Release(cost) }, nil
+	return func() {
+		t.host.heads.Release(cost)
+		t.heads.Release(cost)
+	}, nil
 }

@@ -2,6 +2,8 @@ package service
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -40,7 +42,7 @@ func TestHeadsThatWaitTakeBoundedMemory(t *testing.T) {
 			for range connections {
 				p.send(request)
 			}
-			for p.bytes.Load() < int64(connections*len(request)) || end == "\n" && p.tried() < connections {
+			for p.bytes.Load() < int64(connections*len(request)) || end == "\n" && p.waiting.Load() < connections {
 				time.Sleep(time.Millisecond)
 			}
 			runtime.GC()
@@ -50,17 +52,6 @@ func TestHeadsThatWaitTakeBoundedMemory(t *testing.T) {
 			}
 		})
 	}
-}
-
-func (p *program) tried() (n int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, x := range p.open {
-		if !x.triedAt.IsZero() || x.trouble != "" {
-			n++
-		}
-	}
-	return n
 }
 
 // The name with a space is GD-11.
@@ -80,5 +71,23 @@ func TestOddHeadsAreAnsweredAtOnce(t *testing.T) {
 		if res.Body.Close(); res.StatusCode != status {
 			t.Errorf("%.50q gave %s", request, res.Status)
 		}
+	}
+}
+
+// BA-9.
+func TestOneSandboxLeavesRoomForOthersHeads(t *testing.T) {
+	greedy := start(t, time.Hour, httptest.NewUnstartedServer(nil)).Table
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(100*time.Millisecond, cancel).Stop() // it takes until it has to wait
+	for {
+		if _, err := greedy.holdHead(ctx, 2*headAllowance); err != nil {
+			if !errors.Is(err, context.Canceled) {
+				t.Errorf("its own heads have earned it %v", err)
+			}
+			break
+		}
+	}
+	if _, err := greedy.host.NewTable(nil, "other", nil, nil, false).holdHead(t.Context(), headShare); err != nil {
+		t.Error(err)
 	}
 }

@@ -103,7 +103,7 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 // try sends the request once, and returns the answer as the program is to get it.
 func (x *exchange) try(ctx context.Context, resend context.CancelFunc, bodyBytes int64) (answer *message, err error) {
 	t := x.table
-	done, err := t.host.holdHead(x.headCost)
+	done, err := t.holdHead(ctx, x.headCost)
 	if err != nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()

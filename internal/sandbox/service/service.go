@@ -118,6 +118,7 @@ type Table struct {
 	// bytes counts against maxBytes.
 	bytes   atomic.Int64
 	waiting atomic.Int32
+	heads   *semaphore.Weighted
 
 	mu         sync.Mutex
 	services   map[string]*api.Service
@@ -134,6 +135,7 @@ type Table struct {
 // NewTable returns the table of the sandbox with that id. A child's requests get ids of their own, and so answers of their own.
 func (h *Host) NewTable(sandbox Sandbox, id string, services map[string]*api.Service, saved []*OpenRequest, child bool) *Table {
 	t := &Table{host: h, sandbox: sandbox, id: id, services: services, lastStream: firstStream, held: true, released: make(chan struct{})}
+	t.heads = semaphore.NewWeighted(headShare)
 	for _, s := range saved {
 		x := t.addLocked(s.Stream)
 		if !child {
