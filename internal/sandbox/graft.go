@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -25,64 +26,98 @@ func Graft(ctx context.Context, r snapshot.Reader, sink pack.Sink, onto snapshot
 	if err != nil {
 		return nil, err
 	}
-	inUse, err := process.PathsInUse(state.Processes)
-	bytesBefore := manifest.Files.DataBytes()
-	for i := 0; i < len(grafts) && err == nil; i++ {
-		before := manifest.Files
-		if manifest.Files, err = graftOne(ctx, r, sink, before, grafts[i], sources[i]); err == nil {
-			err = checkInUse(ctx, r, inUse, grafts[i].Path, before, manifest.Files)
-		}
+	g := &grafter{reader: r, sink: sink, files: manifest.Files, shared: manifest.Files.MaxIno()}
+	if g.inUse, err = process.PathsInUse(state.Processes); err == nil {
+		err = g.addAll(ctx, grafts, sources)
 	}
-	if err == nil && state.Disk != nil { // what is grafted is no growth of the sandbox's
-		state.Disk.FirstBytes += manifest.Files.DataBytes() - bytesBefore
+	if err == nil && state.Disk != nil {
+		state.Disk.graft(g.files.DataBytes() - manifest.Files.DataBytes())
 		manifest.State, err = proto.MarshalOptions{Deterministic: true}.Marshal(state)
 	}
 	if errors.Is(err, snapshot.ErrBadGraft) {
 		err = api.Errorf(api.Invalid, "%v", err)
 	}
+	manifest.Files = g.files
 	return manifest, classify(err)
 }
 
-func graftOne(ctx context.Context, r snapshot.Reader, sink pack.Sink, onto snapshot.Tree, graft *api.Graft, source snapshot.Root) (snapshot.Tree, error) {
-	from, err := snapshot.OpenFiles(ctx, r, source)
+// A grafter adds one fork's grafts to files.
+type grafter struct {
+	reader snapshot.Reader
+	sink   pack.Sink
+	inUse  map[string]process.Use
+	files  snapshot.Tree
+	// rollout is the first source that keeps its numbers. No other graft gets those that it has above shared.
+	rollout snapshot.Tree
+	shared  uint64
+}
+
+func staysInPlace(graft *api.Graft) bool { return cmp.Or(graft.SourcePath, graft.Path) == graft.Path }
+
+func (g *grafter) addAll(ctx context.Context, grafts []*api.Graft, sources []snapshot.Root) (err error) {
+	trees := make([]snapshot.Tree, len(sources))
+	for i, source := range sources {
+		if trees[i], err = snapshot.OpenFiles(ctx, g.reader, source); err != nil {
+			return err
+		}
+	}
+	if i := slices.IndexFunc(grafts, staysInPlace); i >= 0 {
+		g.rollout, g.files = trees[i], g.files.Reserving(trees[i].MaxIno())
+	}
+	for i := 0; i < len(grafts) && err == nil; i++ {
+		err = g.add(ctx, grafts[i], trees[i])
+	}
+	return err
+}
+
+func (g *grafter) add(ctx context.Context, graft *api.Graft, from snapshot.Tree) error {
+	before := g.files
+	entry, err := snapshot.Find(ctx, g.reader, from, cmp.Or(graft.SourcePath, graft.Path))
+	switch {
+	case err != nil:
+	case entry == nil && graft.SourcePath != "":
+		err = api.Errorf(api.NotFound, "%s has no %s", graft.GetSnapshot()+graft.GetImage(), graft.SourcePath)
+	case !staysInPlace(graft):
+		from = snapshot.Tree{} // its numbers say nothing of this path's
+		g.files, err = snapshot.Graft(ctx, g.reader, g.sink, before, graft.Path, entry)
+	case from.Hash() == g.rollout.Hash():
+		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.Path, entry, g.shared)
+	default:
+		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.Path, entry, before.MaxIno())
+	}
 	if err != nil {
-		return onto, err
+		return err
 	}
-	entry, err := snapshot.Find(ctx, r, from, cmp.Or(graft.SourcePath, graft.Path))
-	if err != nil {
-		return onto, err
-	}
-	if entry == nil && graft.SourcePath != "" {
-		return onto, api.Errorf(api.NotFound, "%s has no %s", graft.GetSnapshot()+graft.GetImage(), graft.SourcePath)
-	}
-	if cmp.Or(graft.SourcePath, graft.Path) == graft.Path {
-		return snapshot.Replace(ctx, r, sink, onto, graft.Path, entry)
-	}
-	return snapshot.Graft(ctx, r, sink, onto, graft.Path, entry)
+	return g.checkInUse(ctx, graft.Path, before, from)
 }
 
 // checkInUse refuses a graft after which a process would have lost a file, hold another in its place, or run on a mix of two files' pages.
-func checkInUse(ctx context.Context, r snapshot.Reader, inUse map[string]bool, at string, before, after snapshot.Tree) error {
-	for path, mapped := range inUse {
+func (g *grafter) checkInUse(ctx context.Context, at string, before, from snapshot.Tree) error {
+	for path, use := range g.inUse {
 		if !strings.HasPrefix(path+"/", at+"/") {
 			continue
 		}
-		was, errWas := snapshot.Find(ctx, r, before, path)
-		is, err := snapshot.Find(ctx, r, after, path)
-		if err = cmp.Or(errWas, err); err != nil {
+		was, errWas := snapshot.Find(ctx, g.reader, before, path)
+		source, errSource := snapshot.Find(ctx, g.reader, from, path)
+		is, err := snapshot.Find(ctx, g.reader, g.files, path)
+		if err = cmp.Or(errWas, errSource, err); err != nil {
 			return err
 		}
-		if was != nil && (is == nil || !standsFor(is, was) || mapped && is.Data.Hash() != was.Data.Hash()) {
+		if was != nil && (is == nil || !standsFor(is, was, cmp.Or(source, is), use)) {
 			return api.Errorf(api.Invalid, "the graft at %s would remove or change %q, which a process is using; fork a snapshot without that process", at, path)
 		}
 	}
 	return nil
 }
 
-// standsFor reports whether a process that held was may go on with is. A directory is known by its path.
-func standsFor(is, was *snapshot.Entry) bool {
-	kind := was.Mode & unix.S_IFMT
-	return is.Mode&unix.S_IFMT == kind && (kind == unix.S_IFDIR || is.Ino == was.Ino)
+// standsFor reports whether a process that held was may go on with is, which was made of source. A directory is known by its path.
+// A writer needs the very number, or SQLite would take its database for a moved one.
+func standsFor(is, was, source *snapshot.Entry, use process.Use) bool {
+	kind, sameBytes := was.Mode&unix.S_IFMT, is.Data.Hash() == was.Data.Hash()
+	if is.Mode&unix.S_IFMT != kind || use.Mapped && !sameBytes {
+		return false
+	}
+	return kind == unix.S_IFDIR || is.Ino == was.Ino || !use.Written && (sameBytes || source.Ino == was.Ino)
 }
 
 // TryGraft restores grafted on trial (rule 10), and refuses it if that fails where onto, from which it was made, does not.

@@ -24,5 +24,11 @@ func (g *DiskGrowth) after(used int64, tree snapshot.Tree) *DiskGrowth {
 	return &DiskGrowth{Limit: g.Limit, FirstBytes: g.FirstBytes, Bytes: max(0, min(g.Bytes+used, tree.DataBytes()-g.FirstBytes))}
 }
 
+// graft is for grafts that have changed the files' size by that much. What they add is no growth, and what they remove undoes some.
+func (g *DiskGrowth) graft(change int64) {
+	undone := min(g.Bytes, max(0, -change))
+	g.Bytes, g.FirstBytes = g.Bytes-undone, g.FirstBytes+change+undone
+}
+
 // room is how much the sandbox may write. It is half of what is left, since even deleting takes some.
 func (g *DiskGrowth) room() int64 { return max(0, min(g.Limit, (mostGrowth*g.Limit-g.Bytes)/2)) }

@@ -1,8 +1,8 @@
 # A graft renumbers files that the rollout never touched
 
-**Status.** Fixed.
+**Status.** Fixed, but for half of BA-5.
 
-**Ids.** FS-3 and US-3.
+**Ids.** FS-3, US-3 and BA-5.
 
 **Found by** the independent check of afa1f0ce.
 
@@ -12,8 +12,14 @@
 
 **Fix.** Both limits are gone. That was not enough: one clash still shifted everything, and our test got one from a file moved in from outside, a write to a hard link, and a renamed directory with a hard link in it.
 So a graft from the same path now renumbers only the files that clash (`snapshot/renumber.go`), and a read that fails is an error. A graft from another path is always shifted, with no comparison.
-What is left: with two such paths from one rollout, the second one's *new* files may be renumbered.
 
 **Test.** `test_files_keep_their_numbers_whatever_the_rollout_did_to_others` failed in all five of its forms without the fix.
 
 **Cost.** `files=` reads, twice, every directory in which the two versions differ. If they are unrelated, it writes those again too. `mounts=` still reads none.
+
+**Attempts to break it.** The independent check of e42f815f found two more ways (BA-5).
+- A mount or a second path beside it took the numbers of the rollout's new files. Those of the first such source are now reserved before any graft is made: `test_several_grafts_keep_a_rollouts_numbers`.
+- **Open:** a file with a hard link outside the graft is renumbered if the rollout has changed it or its names, as the task's version outside keeps the number. The cure would be to renumber the names outside, which have to be found first. It was not tried.
+  `test_a_file_keeps_its_number_when_its_name_outside_has_gone` is expected to fail.
+
+It timed grafts of 40,000 new directories at 1.5 s, against 0.08 before (one run, on a busy machine).

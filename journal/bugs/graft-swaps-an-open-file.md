@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Ids.** FS-4.
+**Ids.** FS-4, and BA-2, which its first fix caused.
 
 **Found by** the independent check of afa1f0ce.
 
@@ -14,4 +14,7 @@
 
 **Test.** `test_a_descriptor_is_not_handed_to_another_file` failed without the fix.
 
-**Cost.** A mount over a file that a process has open is now refused, as it always is another file.
+**Cost.** A mount over a file that a process has open is now refused, unless that only reads it and the bytes are the same.
+
+**Attempts to break it.** The independent check of e42f815f was refused a graft in which a loaded library had only lost a hard link, and so got a new number (BA-2). A process that does not write a file may now go on if the source has the same file, or the same bytes:
+`test_a_reader_keeps_a_file_whose_other_names_change`. A writer is still refused.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Ids.** FS-2.
+**Ids.** FS-2, and BA-4, which its first fix caused.
 
 **Found by** the independent check of afa1f0ce.
 
@@ -15,3 +15,5 @@
 **Test.** `test_a_mount_takes_none_of_a_forks_room` failed without the fix.
 
 **Cost.** None. Forks that afa1f0ce grafted keep their figure.
+
+**Attempts to break it.** The independent check of e42f815f found that files which a graft removed then took room for ever (BA-4). They now undo growth first: `test_files_that_a_graft_removes_give_their_room_back`.

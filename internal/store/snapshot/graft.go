@@ -77,9 +77,9 @@ func Graft(ctx context.Context, r Reader, sink pack.Sink, onto Tree, path string
 }
 
 // Replace is Graft for another version of what is at the path. Its files keep their numbers, for which it reads the
-// directories that differ (renumber.go).
-func Replace(ctx context.Context, r Reader, sink pack.Sink, onto Tree, path string, e *Entry) (Tree, error) {
-	return (&graft{reader: r, sink: sink, entry: e, keepsNumbers: true}).onto(ctx, onto, path)
+// directories that differ (renumber.go). Those of its numbers that are above shared must name no other file of onto.
+func Replace(ctx context.Context, r Reader, sink pack.Sink, onto Tree, path string, e *Entry, shared uint64) (Tree, error) {
+	return (&graft{reader: r, sink: sink, entry: e, keepsNumbers: true, shared: shared}).onto(ctx, onto, path)
 }
 
 func (g *graft) onto(ctx context.Context, onto Tree, path string) (Tree, error) {
@@ -100,6 +100,7 @@ type graft struct {
 	taken  uint64 // the highest inode number so far
 
 	keepsNumbers bool
+	shared       uint64 // as in Replace
 }
 
 // into changes dir, whose path is at.

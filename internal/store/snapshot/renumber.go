@@ -63,7 +63,7 @@ func (e Entry) inodeHash() chunk.Hash {
 
 // inPlaceOf returns the graft's entry, with new numbers only where they would clash. old may be nil.
 func (g *graft) inPlaceOf(ctx context.Context, old *Entry) (Entry, error) {
-	e, c := *g.entry, &clashes{taken: g.taken, linked: map[uint64]linkedFile{}}
+	e, c := *g.entry, &clashes{taken: g.shared, linked: map[uint64]linkedFile{}}
 	if err := errors.Join(c.note("", old, &e), DiffTrees(ctx, g.reader, old.contents(), e.Dir, c.note)); err != nil {
 		return e, err
 	}

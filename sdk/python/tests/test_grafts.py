@@ -180,3 +180,39 @@ async def test_a_mount_takes_none_of_a_forks_room(yard, labels, task):
     for _ in range(6):
         await sh(box, "rm -f /own; yes | head -c 12M >/own")
         await box.pause()
+
+
+async def test_files_that_a_graft_removes_give_their_room_back(yard, labels):
+    """BA-4."""
+    task = await (await yard.create(labels=labels, disk_mb=20)).snapshot()
+    for name, size in enumerate([18, 18, 10]):
+        task = await after(task, f"mkdir -p /repo; yes | head -c {size}M >/repo/{name}")
+    (box,) = await task.fork(files={"/repo": await after(task, "rm /repo/*")})
+    await sh(box, "yes | head -c 16M >/own")
+
+
+async def test_several_grafts_keep_a_rollouts_numbers(task):
+    """BA-5."""
+    (rollout,) = await task.fork()
+    await sh(rollout, "touch /tools/new /repo/new")
+    result = await rollout.snapshot()
+    (grader,) = await task.fork(files={"/repo": result, "/tools": result}, mounts={"/data": (task, "/repo")})
+    numbers = "stat -c %i /tools/new /repo/new"
+    assert await sh(grader, f"{numbers}; {CLASHES}") == await sh(rollout, numbers)
+
+
+@pytest.mark.known
+@pytest.mark.bug("BA-5", "it has another number")
+async def test_a_file_keeps_its_number_when_its_name_outside_has_gone(box, task):
+    await sh(box, "ln /repo/b /outside")
+    task = await box.snapshot()
+    (grader,) = await task.fork(files={"/repo": await after(task, "rm /outside")})
+    assert await sh(grader, NUMBERS) == await sh(box, NUMBERS), "it has another number"
+
+
+@pytest.mark.parametrize("script", ["rm /outside", "ln /repo/b /repo/again", "echo more >>/repo/b"])
+async def test_a_reader_keeps_a_file_whose_other_names_change(box, task, script):
+    """BA-2."""
+    serving = await holding(box, "os.link('/repo/b', '/outside'); f = open('/repo/b')")
+    (grader,) = await serving.fork(files={"/repo": await after(serving, script)})
+    await sh(grader, "test /proc/$(pidof python3)/fd/3 -ef /repo/b")
