@@ -149,7 +149,7 @@ type hostFlags struct {
 	processes     uint64
 	egress        egressFlags
 	wedgedAfter   time.Duration
-	// part says which of a host's three processes this is. The warden starts the
+	// part says which of a host's four processes this is. The warden starts the
 	// others with its own arguments.
 	part string
 }
@@ -163,8 +163,11 @@ func hostCommand() *cobra.Command {
 			return err
 		}
 		slog.SetDefault(slog.With("part", f.part))
-		if f.part == "warden" {
+		switch f.part {
+		case "warden":
 			return f.runWarden(ctx)
+		case "backstop":
+			return warden.RunBackstop()
 		}
 		return f.runChild(ctx, keys)
 	})
@@ -205,6 +208,7 @@ func (f *hostFlags) runWarden(ctx context.Context) error {
 	}
 	config.Daemon = append(os.Args[1:len(os.Args):len(os.Args)], "--part", "daemon")
 	config.Files = append(os.Args[1:len(os.Args):len(os.Args)], "--part", "lazyfs")
+	config.Backstop = append(os.Args[1:len(os.Args):len(os.Args)], "--part", "backstop")
 	quit, stop := signal.NotifyContext(context.Background(), syscall.SIGQUIT)
 	defer stop()
 	config.Quit = quit.Done()

@@ -32,7 +32,7 @@ type Daemon struct {
 
 // InheritDaemon takes over what the warden handed to this process.
 func InheritDaemon() (*Daemon, error) {
-	files := inherit(4)
+	files := inherit(5)
 	defer files[3].Close()
 	defer files[2].Close()
 	d := &Daemon{Control: files[0], Keeper: &Keeper{}}
@@ -42,12 +42,13 @@ func InheritDaemon() (*Daemon, error) {
 	d.Services, errs[4] = cgroup.Open(os.Getenv(servicesVariable))
 	d.Listener, errs[2] = net.FileListener(files[2])
 	d.Keeper.warden, errs[5] = unixConn(files[3])
-	d.Lineage, errs[6] = inheritLineage(firstInherited + len(files))
+	errs[3] = dieWith(firstInherited + len(files))
+	d.Lineage, errs[6] = inheritLineage(firstInherited + len(files) + 1)
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, fmt.Errorf("only `forkyard host` can start a daemon: %w", err)
 	}
-	d.Fence, errs[3] = newFence(files[1])
-	return d, errs[3]
+	d.Fence = newFence(files[1], files[4])
+	return d, nil
 }
 
 // InheritFiles returns lazyfs's connection to the daemon, and its n FUSE devices.

@@ -42,11 +42,15 @@ const (
 	thawed
 )
 
-// The daemon sends deadlines. The warden answers with each one that
-// has passed, once the sandboxes are frozen. Each message is one Instant.
+// send waits out a shortage of memory. Each message is one Instant.
 func send(conn *os.File, at Instant) error {
-	_, err := conn.Write(binary.LittleEndian.AppendUint64(nil, uint64(at)))
-	return err
+	for {
+		_, err := conn.Write(binary.LittleEndian.AppendUint64(nil, uint64(at)))
+		if !errors.Is(err, unix.ENOBUFS) && !errors.Is(err, unix.ENOMEM) {
+			return err
+		}
+		time.Sleep(tick)
+	}
 }
 
 func receive(conn *os.File) (Instant, error) {
@@ -69,12 +73,11 @@ const tick = 100 * time.Millisecond
 
 // enforce keeps sandboxes frozen whenever the daemon's last deadline has passed.
 // Once there has been a pulse, it gives up when there is none for wedgedAfter.
-func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration) error {
+func enforce(daemon, backstop *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration) error {
 	// Silence counts only while we listen: not while the machine sleeps, or we are stopped too.
 	var silence time.Duration
 	pulsing := false
-	var deadline Instant  // zero until the first: there are no sandboxes before that
-	var confirmed Instant // each deadline arms the daemon's timer anew, so each that passes needs our word
+	var deadline Instant // zero until the first: there are no sandboxes before that
 	frozen, takenOver := false, false
 	for {
 		wait := tick
@@ -103,18 +106,18 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 		switch {
 		case expired && !frozen && hasMessage(daemon): // if we have stood still, it may be a later deadline
 			continue
-		case expired && confirmed != deadline:
-			slog.Warn("the host's term has run out: freezing its sandboxes")
+		case expired && !frozen:
+			takenOver = false
 			if err = sandboxes.Freeze(); err == nil {
-				confirmed, err = deadline, send(daemon, deadline)
+				err = errors.Join(send(backstop, allFrozen), send(daemon, takeOver))
 			}
-			if err == nil && !frozen {
-				takenOver = false
-				err = send(daemon, takeOver)
-			}
+			slog.Warn("the host's term has run out: freezing its sandboxes")
 		case !expired && frozen && takenOver:
 			slog.Info("the host's term is renewed: thawing its sandboxes")
-			if err = sandboxes.Thaw(); err == nil {
+			if err = errors.Join(backstop.SetReadDeadline(time.Now().Add(wedgedAfter)), arm(backstop, deadline)); err == nil {
+				err = sandboxes.Thaw()
+			}
+			if err == nil {
 				err = send(daemon, thawed)
 			}
 		default:
@@ -127,30 +130,21 @@ func enforce(daemon *os.File, sandboxes *cgroup.Group, wedgedAfter time.Duration
 	}
 }
 
-// Fence is the daemon's end of the fence.
-//
-// Each deadline also arms a kernel timer that kills the daemon Grace later. Only
-// a new deadline, or the warden's word that the sandboxes are frozen, calls it
-// off. So the fence holds even if both processes are stopped.
+// Fence is the daemon's end of the fence. It sends each deadline to the warden and to the backstop.
 type Fence struct {
-	warden   *os.File
-	deadline atomic.Int64
+	warden, backstop *os.File
+	deadline         atomic.Int64
 
 	mu       sync.Mutex
-	timer    killTimer
 	extended chan struct{} // closed and replaced by Extend
 	// freeze is what OnFreeze was given.
 	freeze func() (release func())
 }
 
-func newFence(warden *os.File) (*Fence, error) {
-	timer, err := newKillTimer()
-	if err != nil {
-		return nil, err
-	}
-	f := &Fence{warden: warden, timer: timer, extended: make(chan struct{}), freeze: func() func() { return func() {} }}
+func newFence(warden, backstop *os.File) *Fence {
+	f := &Fence{warden: warden, backstop: backstop, extended: make(chan struct{}), freeze: func() func() { return func() {} }}
 	go f.listen()
-	return f, nil
+	return f
 }
 
 // OnFreeze has freeze called whenever the warden has frozen the sandboxes. It does not thaw them before
@@ -161,7 +155,6 @@ func (f *Fence) OnFreeze(freeze func() (release func())) {
 	f.freeze = freeze
 }
 
-// listen waits for nothing but the warden, whose word must call the timer off in time.
 func (f *Fence) listen() {
 	var over chan struct{}
 	for {
@@ -176,8 +169,6 @@ func (f *Fence) listen() {
 			go f.takeOver(f.freeze, over)
 		case thawed:
 			close(over)
-		case Instant(f.deadline.Load()):
-			_ = f.timer.set(0) // if this fails we die, which is safe
 		}
 		f.mu.Unlock()
 	}
@@ -185,19 +176,9 @@ func (f *Fence) listen() {
 
 func (f *Fence) takeOver(freeze func() (release func()), over <-chan struct{}) {
 	release := freeze()
-	_ = f.tell(tookOver) // fails only if the warden is gone
+	_ = send(f.warden, tookOver) // fails only if the warden is gone
 	<-over
 	release()
-}
-
-// tell waits out a shortage of memory. The warden could not confirm a deadline that it has never heard of.
-func (f *Fence) tell(message Instant) error {
-	for {
-		if err := send(f.warden, message); !errors.Is(err, unix.ENOBUFS) && !errors.Is(err, unix.ENOMEM) {
-			return err
-		}
-		time.Sleep(tick)
-	}
 }
 
 // Extend lets sandboxes run for term beyond sent, the moment at which a renewal
@@ -209,7 +190,11 @@ func (f *Fence) Extend(sent Instant, term time.Duration) error {
 	if deadline <= max(Now(), Instant(f.deadline.Load())) {
 		return nil
 	}
-	if err := f.timer.set(deadline + Instant(Grace)); err != nil {
+	tell := send
+	if f.deadline.Load() == 0 {
+		tell = arm
+	}
+	if err := tell(f.backstop, deadline); err != nil {
 		return err
 	}
 	f.deadline.Store(int64(deadline))
@@ -217,7 +202,7 @@ func (f *Fence) Extend(sent Instant, term time.Duration) error {
 	f.extended = make(chan struct{})
 	// A warden that has been stopped for so long that its socket is full holds us
 	// here until the timer fires.
-	return f.tell(deadline)
+	return send(f.warden, deadline)
 }
 
 // PulseInterval is how often a daemon should call Pulse.

@@ -3,6 +3,7 @@ package warden
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -14,22 +15,23 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 )
 
-const (
-	childVariable = "WARDEN_TEST_DAEMON"
-	testTerm      = 200 * time.Millisecond
-)
+const testTerm = 200 * time.Millisecond
 
-// As a child, the test is a daemon that renews once and is then stopped.
+// As a child, the test is a backstop, or a daemon that renews once and is then stopped.
 func TestMain(m *testing.M) {
-	if os.Getenv(childVariable) == "" {
+	switch os.Args[len(os.Args)-1] {
+	case "backstop":
+		RunBackstop()
+	case "daemon":
+		files := inherit(2)
+		if dieWith(firstInherited+2) != nil || newFence(files[0], files[1]).Extend(Now(), time.Second) != nil {
+			os.Exit(1)
+		}
+		unix.Kill(os.Getpid(), unix.SIGSTOP)
+		time.Sleep(time.Hour)
+	default:
 		os.Exit(m.Run())
 	}
-	fence, err := newFence(inherit(1)[0])
-	if err != nil || fence.Extend(Now(), time.Second) != nil {
-		os.Exit(1)
-	}
-	unix.Kill(os.Getpid(), unix.SIGSTOP)
-	time.Sleep(time.Hour)
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {
@@ -56,12 +58,9 @@ func TestFreezesAtTheDeadlineAndThawsOnRenewal(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer ours.Close()
-	go enforce(ours, group, time.Minute)
-	fence, err := newFence(theirs)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer fence.timer.set(0)
+	daemons, wardens := backstopHere(t)
+	go enforce(ours, wardens, group, time.Minute)
+	fence := newFence(theirs, daemons)
 
 	if err := fence.Extend(Now(), testTerm); err != nil {
 		t.Fatal(err)
@@ -82,18 +81,47 @@ func TestFreezesAtTheDeadlineAndThawsOnRenewal(t *testing.T) {
 	eventually(t, "the group thawed", func() bool { return !group.Frozen() })
 }
 
-func TestKernelKillsAStoppedDaemonWhoseWardenIsSilent(t *testing.T) {
-	ours, theirs, err := socketPair(unix.SOCK_SEQPACKET)
+// stoppedDaemon starts both children, and returns once the daemon has sent its deadline to ours.
+func stoppedDaemon(t *testing.T, group *cgroup.Group, ours, theirs *os.File) (*backstop, <-chan error) {
+	all, ended := &groups{whole: group, services: group, sandboxes: group, heap: 1 << 30}, make(chan error, 1)
+	b, err := startBackstop(Config{Backstop: []string{"backstop"}}, all)
+	if t.Cleanup(b.close); err != nil {
+		t.Fatal(err)
+	}
+	daemon, err := spawn("daemon", []string{"daemon"}, all, all.heap, ended, []*os.File{theirs, b.daemons, b.lifeline})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer ours.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	daemon := exec.CommandContext(ctx, os.Args[0])
-	daemon.Env, daemon.ExtraFiles = append(os.Environ(), childVariable+"=1"), []*os.File{theirs}
-	daemon.Run()
-	if status := daemon.ProcessState.Sys().(syscall.WaitStatus); ctx.Err() != nil || status.Signal() != unix.SIGKILL {
-		t.Fatalf("the daemon ended with %v (%v)", daemon.ProcessState, ctx.Err())
+	t.Cleanup(func() { daemon.Kill() })
+	eventually(t, "the daemon renewed", func() bool { return hasMessage(ours) })
+	return b, ended
+}
+
+func TestKernelKillsAStoppedDaemonWhoseWardenIsSilent(t *testing.T) {
+	for _, toBackstop := range []syscall.Signal{unix.SIGCONT, unix.SIGSTOP} {
+		group, ours, theirs := fenceParts(t)
+		b, ended := stoppedDaemon(t, group, ours, theirs)
+		b.process.Signal(toBackstop)
+		select {
+		case err := <-ended:
+			if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.Sys().(syscall.WaitStatus).Signal() != unix.SIGKILL {
+				t.Errorf("the daemon ended with %v", err)
+			}
+		case <-time.After(time.Minute):
+			t.Errorf("the daemon lives, with its backstop %v", toBackstop)
+		}
+	}
+}
+
+// HS-1
+func TestAStoppedDaemonLivesOnceItsSandboxesAreFrozen(t *testing.T) {
+	group, ours, theirs := fenceParts(t)
+	b, ended := stoppedDaemon(t, group, ours, theirs)
+	go enforce(ours, b.wardens, group, time.Minute)
+	eventually(t, "the group froze", group.Frozen)
+	select {
+	case err := <-ended:
+		t.Errorf("the daemon ended with %v", err)
+	case <-time.After(2 * Grace):
 	}
 }

@@ -2,6 +2,7 @@ package warden
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -31,12 +32,9 @@ func fenceParts(t *testing.T) (group *cgroup.Group, ours, theirs *os.File) {
 
 func TestThawsOnlyOnceTheDaemonHasTakenOver(t *testing.T) {
 	group, ours, theirs := fenceParts(t)
-	go enforce(ours, group, time.Minute)
-	fence, err := newFence(theirs)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer fence.timer.set(0)
+	daemons, wardens := backstopHere(t)
+	go enforce(ours, wardens, group, time.Minute)
+	fence := newFence(theirs, daemons)
 
 	frozen, proceed := make(chan bool), make(chan bool)
 	fence.OnFreeze(func() func() {
@@ -68,7 +66,8 @@ func TestStaleDeadlinesFreezeNobody(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	go enforce(ours, group, time.Minute)
+	_, wardens := backstopHere(t)
+	go enforce(ours, wardens, group, time.Minute)
 	eventually(t, "the warden has read them", func() bool { return !hasMessage(ours) })
 	if group.Frozen() || hasMessage(theirs) {
 		t.Error("the warden has frozen the sandboxes")
@@ -76,24 +75,38 @@ func TestStaleDeadlinesFreezeNobody(t *testing.T) {
 }
 
 // HS-2: a renewal comes while the sandboxes are frozen, and runs out before the daemon has taken over.
-func TestEveryDeadlineThatPassesIsConfirmed(t *testing.T) {
+func TestADeadlineThatPassesDuringATakeoverKillsNobody(t *testing.T) {
 	group, ours, theirs := fenceParts(t)
-	go enforce(ours, group, time.Minute)
-	theirs.SetReadDeadline(time.Now().Add(15 * time.Second))
-	expect := func(want Instant) {
-		t.Helper()
-		if got, err := receive(theirs); err != nil || got != want {
-			t.Fatalf("the warden said %d (%v), and not %d", got, err, want)
-		}
-	}
-	first := Now()
-	send(theirs, first)
-	expect(first)
-	expect(takeOver)
-	second := Now() + Instant(time.Second)
-	send(theirs, second)
-	expect(second)
-	if !group.Frozen() {
+	daemons, wardens := backstopHere(t)
+	go enforce(ours, wardens, group, time.Minute)
+	fence := newFence(theirs, daemons)
+	frozen := make(chan bool)
+	fence.OnFreeze(func() func() {
+		close(frozen)
+		<-t.Context().Done()
+		return func() {}
+	})
+	fence.Extend(Now(), time.Second)
+	<-frozen
+	fence.Extend(Now(), time.Second)
+	if time.Sleep(time.Second + Grace + tick); !group.Frozen() { // we are the backstop, and so would be killed
 		t.Error("the sandboxes are not frozen")
 	}
+}
+
+// backstopHere makes the test's own process the backstop.
+func backstopHere(t *testing.T) (daemons, wardens *os.File) {
+	daemons, fromDaemon, err1 := socketPair(unix.SOCK_SEQPACKET)
+	wardens, fromWarden, err2 := socketPair(unix.SOCK_SEQPACKET)
+	timer, err3 := newKillTimer()
+	if err := errors.Join(err1, err2, err3); err != nil {
+		t.Fatal(err)
+	}
+	go serveBackstop(fromDaemon, fromWarden, timer.set)
+	t.Cleanup(func() {
+		unix.Syscall(unix.SYS_TIMER_DELETE, uintptr(timer), 0, 0)
+		daemons.Close()
+		wardens.Close()
+	})
+	return daemons, wardens
 }

@@ -1,11 +1,11 @@
-// Package warden is the first of a host's three processes. It starts the other
-// two, the daemon and lazyfs, and enforces the fence of rule 5.
+// Package warden is the first of a host's four processes. It starts the daemon,
+// lazyfs and the backstop, and enforces the fence of rule 5.
 //
 // Invariants:
 //   - Sandboxes run only until the last deadline that the daemon has sent. The
 //     warden freezes them then, and alone thaws them.
 //   - If the warden is itself stopped at the deadline, the kernel kills the
-//     daemon Grace later (see Fence), and every sandbox dies with its daemon.
+//     daemon Grace later (see backstop.go), and every sandbox dies with its daemon.
 //   - The warden holds /dev/fuse, so a crash of lazyfs makes programs wait. They
 //     are killed before the mount is aborted, and never see an error from it.
 //   - The warden holds every userfaultfd, so a crash of the daemon makes programs
@@ -46,8 +46,8 @@ type Config struct {
 	Processes uint64
 	// Listener is the daemon's port. It outlives any one daemon.
 	Listener *os.File
-	// Daemon and Files are the arguments that make this program each child.
-	Daemon, Files []string
+	// Daemon, Files and Backstop are the arguments that make this program each child.
+	Daemon, Files, Backstop []string
 	// WedgedAfter is how long the daemon or lazyfs may make no progress before both are replaced.
 	WedgedAfter time.Duration
 	// Quit, once closed, stops the host without saving anything.
@@ -177,7 +177,12 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 	defer control.Close()
 	defer daemonControl.Close()
 
-	files, err := spawn("lazyfs", config.Files, groups, groups.heap/2, otherEnded, append([]*os.File{control}, devices...))
+	backstop, err := startBackstop(config, groups)
+	defer backstop.close()
+	if err != nil {
+		return err
+	}
+	files, err := spawnService("lazyfs", config.Files, groups, groups.heap/2, otherEnded, append([]*os.File{control}, devices...))
 	if err != nil {
 		return err
 	}
@@ -185,11 +190,13 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 	if err != nil {
 		return err
 	}
-	daemon, err := spawn("daemon", config.Daemon, groups, groups.heap, daemonEnded, append([]*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper}, inheritance...))
+	daemon, err := spawnService("daemon", config.Daemon, groups, groups.heap, daemonEnded, append([]*os.File{daemonControl, daemonFence, config.Listener, daemonKeeper, backstop.daemons, backstop.lifeline}, inheritance...))
 	if lineage.dropBequests(); err != nil {
 		return err
 	}
-	go func() { otherEnded <- enforce(fence, groups.sandboxes, max(config.WedgedAfter, 2*PulseInterval)) }()
+	go func() {
+		otherEnded <- enforce(fence, backstop.wardens, groups.sandboxes, max(config.WedgedAfter, 2*PulseInterval))
+	}()
 
 	look, ending := time.NewTicker(lookEvery), false
 	defer look.Stop()
@@ -205,7 +212,9 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 			// There is no limit: with the store away it keeps trying until we are killed.
 			stop = nil
 		case err := <-daemonEnded:
-			return err
+			return backstop.explain(err)
+		case err := <-backstop.ended:
+			return errors.Join(errBackstop, err)
 		case err := <-otherEnded:
 			return errors.Join(errors.New("lazyfs, the fence or the holding of descriptors has stopped"), err)
 		case <-config.Quit:
@@ -243,6 +252,18 @@ func socketPair(kind int) (a, b *os.File, err error) {
 	return os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket"), nil
 }
 
+// spawnService is spawn for a process whose memory counts as the host's.
+func spawnService(name string, args []string, groups *groups, heap uint64, ended chan<- error, files []*os.File) (*os.Process, error) {
+	process, err := spawn(name, args, groups, heap, ended, files)
+	if err != nil {
+		return nil, err
+	}
+	if err := groups.services.Add(process.Pid); err != nil {
+		return nil, errors.Join(err, process.Kill())
+	}
+	return process, nil
+}
+
 // spawn starts this program again with args, and reports its end.
 func spawn(name string, args []string, groups *groups, heap uint64, ended chan<- error, files []*os.File) (*os.Process, error) {
 	cmd := exec.Command("/proc/self/exe", args...)
@@ -266,8 +287,5 @@ func spawn(name string, args []string, groups *groups, heap uint64, ended chan<-
 		}
 		ended <- err
 	}()
-	if err := groups.services.Add(cmd.Process.Pid); err != nil {
-		return nil, errors.Join(err, cmd.Process.Kill())
-	}
 	return cmd.Process, nil
 }
