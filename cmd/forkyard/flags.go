@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/logqueue"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire"
@@ -119,6 +120,7 @@ func (f *roleFlags) command(role, short string, run func(context.Context, *wire.
 			if err := f.startLogging(); err != nil {
 				return err
 			}
+			defer roleLog.Flush(time.Second)
 			if err := f.etcdAccess.load(); err != nil {
 				return err
 			}
@@ -152,15 +154,18 @@ func outliveTerminal(ctx context.Context) (context.Context, context.CancelFunc) 
 	return signal.NotifyContext(ctx, unix.SIGHUP)
 }
 
+// roleLog holds up no fence or renewal, whatever the reader of standard error does.
+var roleLog = logqueue.New(os.Stderr)
+
 func (f *roleFlags) startLogging() error {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
 		return err
 	}
 	options := &slog.HandlerOptions{Level: level}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	var handler slog.Handler = slog.NewTextHandler(roleLog, options)
 	if f.logJSON {
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		handler = slog.NewJSONHandler(roleLog, options)
 	}
 	slog.SetDefault(slog.New(handler))
 	return nil
