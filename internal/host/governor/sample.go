@@ -31,6 +31,8 @@ const (
 	slowEvery = 500 * time.Millisecond
 	// descriptorsEach is the daemon's descriptors for a sandbox and its commands.
 	descriptorsEach = 16
+	// A host keeps one part in leastLimitShare of its memory, whatever others take, so that its sandboxes get somewhere.
+	leastLimitShare = 4
 )
 
 // A member is a sandbox that is governed.
@@ -88,6 +90,8 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	// These fail only once the warden has ended us.
 	sandboxes, _ := l.config.Sandboxes.Memory()
 	services, _ := l.config.Services.Memory()
+	// Hosts that share a machine may have been given more, between them, than it has.
+	sample.Memory.Limit = min(max(l.config.Whole.LeftByOthers(), sample.Memory.Limit/leastLimitShare), sample.Memory.Limit)
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
 	sample.Memory.Private = sandboxes.Private + l.runtime.PagingBytes()
 	sample.Memory.Names = l.config.Sandboxes.Names()

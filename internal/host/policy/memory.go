@@ -74,7 +74,7 @@ func (p *Policy) readMemory(previous Sample) {
 	// The reserve gives way to one large sandbox, which could otherwise never reach its own limit.
 	reserve := min(p.settings.PauseReserve, m.Limit/8)
 	forLargest := uint64(float64(largest) / p.settings.Watermarks[High])
-	state.capacity = min(m.Ceiling, max(less(m.Limit, m.Services+reserve), m.Ceiling/2, forLargest))
+	state.capacity = min(m.Ceiling, max(less(m.Limit, m.Services+reserve), min(m.Ceiling, m.Limit)/2, forLargest))
 	if m.Private > p.ofCapacity(Critical) {
 		state.overfullUntil = now + p.settings.OverfullFor
 		state.spentUntil = now + p.settings.Window
