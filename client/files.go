@@ -41,7 +41,9 @@ func (s *Sandbox) download(ctx context.Context, path string, w io.Writer, accept
 			return err
 		}
 		return receive(stream, func(res *api.ReadFileResponse) error {
-			progressed()
+			if len(res.Data) > 0 { // a repeat sends empty pieces while it checks what we have
+				progressed()
+			}
 			s.observe(res.Generation)
 			target.Generation = max(target.Generation, res.Generation)
 			checksum = res.Checksum

@@ -9,12 +9,7 @@ import (
 )
 
 func (g guest) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error {
-		if err := in.Commands().AwaitWith(ctx, &req.Tar, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
-			return err
-		}
-		return in.Files().WriteArchive(ctx, req)
-	})
+	return g.write(ctx, req.Target, &req.Tar, func(in *instance) error { return in.Files().WriteArchive(ctx, req) })
 }
 
 func (g guest) ReadArchive(ctx context.Context, req *api.PathRequest, out *connect.ServerStream[api.ReadFileResponse]) error {

@@ -48,15 +48,20 @@ func (h *Host) call(ctx context.Context, target *api.Target, fn func(*instance) 
 }
 
 func (h *Host) change(ctx context.Context, target *api.Target, fn func(*instance) error) (*api.GuestResponse, error) {
-	generation, err := h.call(ctx, target, fn)
+	generation, err := h.call(ctx, target, func(in *instance) error {
+		defer in.Followers.Overtake(time.Now())
+		return fn(in)
+	})
 	return &api.GuestResponse{Generation: generation}, err
 }
 
-// events passes a command's events on while this host may answer.
-func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStream[api.ExecEvent]) func(*api.ExecEvent) error {
+// events passes a command's events on while this host may answer. awaited says that the caller only waits for its end.
+func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStream[api.ExecEvent], awaited bool) (send func(*api.ExecEvent) error, end func()) {
+	began, unfollow := time.Now(), func() {}
 	return func(event *api.ExecEvent) error {
 		if started := event.GetStarted(); started != nil {
 			started.Generation = in.began.Generation
+			unfollow = in.Followers.Add(began, awaited)
 		}
 		if err := h.mayAnswer(ctx); err != nil {
 			return err
@@ -66,7 +71,7 @@ func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStre
 			return err
 		}
 		return out.Send(event)
-	}
+	}, func() { unfollow() }
 }
 
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
@@ -93,7 +98,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			}
 		}
 		queued := time.Since(began)
-		send := g.events(ctx, in, out)
+		send, unfollow := g.events(ctx, in, out, !req.KeepStdin && req.Pty == nil)
 		var exit *api.ExecEvent
 		err := in.Commands().Exec(ctx, req, func(event *api.ExecEvent) error {
 			if event.GetStarted() != nil {
@@ -105,6 +110,8 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			exit = event
 			return nil
 		})
+		unfollow()
+		in.Followers.Overtake(began)
 		if exit == nil {
 			return api.AmendExit(err, func(end *api.Exit) {
 				end.Timing = phase.Report(ctx, end.Timing)
@@ -126,7 +133,11 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 }
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
-	_, err := g.call(ctx, req.Target, func(in *instance) error { return in.Commands().Attach(ctx, req, g.events(ctx, in, out)) })
+	_, err := g.call(ctx, req.Target, func(in *instance) error {
+		send, unfollow := g.events(ctx, in, out, false)
+		defer unfollow()
+		return in.Commands().Attach(ctx, req, send)
+	})
 	return err
 }
 
@@ -157,11 +168,23 @@ func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestRe
 }
 
 func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error {
-		if err := in.Commands().AwaitWith(ctx, &req.Data, func() error { return g.governor.AwaitRelease(ctx, in.Sandbox) }); err != nil {
+	return g.write(ctx, req.Target, &req.Data, func(in *instance) error { return in.Files().WriteFile(ctx, req) })
+}
+
+// write is change for a call that writes *body. That is charged to one pool while it waits, and to another until it has been written.
+func (h *Host) write(ctx context.Context, target *api.Target, body *[]byte, fn func(*instance) error) (*api.GuestResponse, error) {
+	return h.change(ctx, target, func(in *instance) error {
+		size, giveBack := len(*body), func() {}
+		defer func() { giveBack() }()
+		if err := in.Commands().AwaitWith(ctx, body, func() (err error) {
+			if err = h.governor.AwaitRelease(ctx, in.Sandbox); err == nil {
+				giveBack, err = in.Files().AwaitRoom(ctx, size)
+			}
+			return err
+		}); err != nil {
 			return err
 		}
-		return in.Files().WriteFile(ctx, req)
+		return fn(in)
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 func (s *Sandbox) Files() *files.Calls {
 	return &files.Calls{
 		Sandbox: forFiles{s}, Host: s.rt.files, Turn: &s.fileTurn, User: s.spec.User, Workdir: s.spec.Workdir,
-		Tree: s.Disks.tree, Chunks: s.rt.cfg.Chunks, LeftImage: s.leftImage,
+		Tree: s.Disks.tree, LeftImage: s.leftImage,
 	}
 }
 
@@ -35,6 +35,10 @@ func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, 
 			return cmp.Or(s.Disks.check(), err)
 		})
 	})
+}
+
+func (s forFiles) ExplainDamage(ctx context.Context, use func() error) error {
+	return s.rt.cfg.Files.Explain(ctx, use)
 }
 
 func (s forFiles) TellOfMarks(kind, path string, accepted bool) error {

@@ -48,6 +48,7 @@ type Sandbox struct {
 	Disks     Disks
 	Resources Resources
 	Scratch   Scratch
+	Followers Followers
 	commands  *command.Table
 	fileTurn  files.Turn
 	services  *service.Table

@@ -39,12 +39,18 @@ func (u *Unasked) Changed() bool {
 }
 
 // BetweenCalls also holds while a program waits for a service, as an agent inside makes its whole rollout in one call.
-func (u *Unasked) BetweenCalls() bool { return !u.sandbox.Activity().InCall }
+// Calls that only follow a command's output do not count, as they may last as long as the sandbox.
+func (u *Unasked) BetweenCalls() bool {
+	s := u.sandbox
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.attendedLocked() || s.calls <= s.Followers.count()
+}
 
 // Begin is BeginSnapshot. If it yields, a call that comes before it has returned calls callOff, which must end ctx.
 func (u *Unasked) Begin(ctx context.Context, callOff func(), yields bool) (*Capture, error) {
 	s := u.sandbox
-	if yields {
+	if yields && s.Followers.count() == 0 { // it would give way to those too
 		called, finish := s.untilCalled(ctx)
 		defer finish()
 		defer context.AfterFunc(called, callOff)()

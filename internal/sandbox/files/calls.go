@@ -17,8 +17,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/store/chunk"
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -35,23 +33,6 @@ func (c *Calls) onDisk(name string) (string, error) {
 		return "", errOffDisk(name)
 	}
 	return name, nil
-}
-
-// findDamage says whether an EIO, which is all that FUSE can tell us, means that a file is corrupt.
-func (c *Calls) findDamage(ctx context.Context, name string) error {
-	chunks := c.Chunks
-	entry, err := snapshot.Lookup(ctx, chunks, c.Tree, strings.TrimPrefix(path.Clean(name), "/"))
-	var refs []pack.Ref
-	if err == nil {
-		refs, err = entry.Data.Refs(ctx, chunks, 0, entry.Data.Size())
-	}
-	for ; err == nil && len(refs) > 0; refs = refs[1:] {
-		_, err = chunks.Get(ctx, refs[0])
-	}
-	if errors.Is(err, chunk.ErrCorrupt) {
-		return api.Errorf(api.Corrupt, "%s: %v", name, err)
-	}
-	return nil
 }
 
 // ReadFile sends a regular file's bytes in pieces, which send may keep.

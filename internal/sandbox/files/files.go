@@ -7,7 +7,6 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -17,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -25,6 +24,8 @@ import (
 type Sandbox interface {
 	// BeginCall keeps it from counting as idle.
 	BeginCall() (end func())
+	// Wake returns once it is resident.
+	Wake(ctx context.Context) error
 	// Call runs f while no capture can begin, and once for each key that is not empty. It gives a kind to an error that has none.
 	Call(ctx context.Context, key string, f func(context.Context, Root) error) error
 
@@ -32,6 +33,8 @@ type Sandbox interface {
 
 	// TellOfMarks fails if the caller has yet to learn that a background job may have been harmed.
 	TellOfMarks(kind, path string, accepted bool) error
+	// ExplainDamage runs use, and turns an EIO from inherited data that is missing or damaged into chunk.ErrCorrupt.
+	ExplainDamage(ctx context.Context, use func() error) error
 	// WatchCopy is for what may copy an inherited file up.
 	WatchCopy() (done func())
 	// CopiedUp has the programs that map an inherited file map its copy.
@@ -45,8 +48,7 @@ type Calls struct {
 	Turn          *Turn
 	User, Workdir string
 	// Tree has the files that the sandbox started with.
-	Tree   snapshot.Tree
-	Chunks *cache.Cache
+	Tree snapshot.Tree
 	// LeftImage is when it or an ancestor was started from an image.
 	LeftImage time.Time
 }
@@ -59,13 +61,15 @@ func (c *Calls) call(ctx context.Context, key, name string, lastFlag int, f func
 	}
 	return c.Sandbox.Call(ctx, key, func(ctx context.Context, root Root) error {
 		err := c.Host.inTurn(ctx, c.Turn, func() error {
-			if err := root.checkLinks(name, lastFlag); err != nil {
-				return err
-			}
-			return f(root, name)
+			return c.Sandbox.ExplainDamage(ctx, func() error {
+				if err := root.checkLinks(name, lastFlag); err != nil {
+					return err
+				}
+				return f(root, name)
+			})
 		})
-		if errors.Is(err, unix.EIO) {
-			err = cmp.Or(c.findDamage(ctx, name), err)
+		if errors.Is(err, chunk.ErrCorrupt) {
+			return api.Errorf(api.Corrupt, "%s: %v", name, err)
 		}
 		return fileError(name, err)
 	})

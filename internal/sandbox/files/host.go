@@ -22,15 +22,15 @@ const (
 
 // A Host is what the file calls of all sandboxes share (rule 11). It is safe for concurrent use.
 type Host struct {
-	pieces *semaphore.Weighted
-	names  *quota.Pool
-	turns  chan struct{}
+	pieces, bodies *semaphore.Weighted
+	names          *quota.Pool
+	turns          chan struct{}
 }
 
-// NewHost returns one that has that much memory for pieces of files, and half as much for directories' entries.
+// NewHost returns one that has that much memory for pieces of files, as much for what is being written, and half as much for directories' entries.
 func NewHost(memory int64) *Host {
 	return &Host{
-		pieces: semaphore.NewWeighted(memory), turns: make(chan struct{}, sharedTurns),
+		pieces: semaphore.NewWeighted(memory), bodies: semaphore.NewWeighted(max(memory, 2*MaxWrite)), turns: make(chan struct{}, sharedTurns),
 		names: &quota.Pool{What: "memory for a directory's entries", Size: memory / 2, Allowance: 4 * smallPiece, Patience: time.Minute},
 	}
 }
@@ -42,6 +42,21 @@ func (h *Host) takePieces(count, want int64) (size int64, giveBack func()) {
 		return size, func() { h.pieces.Release(cost) }
 	}
 	return min(want, smallPiece), func() {}
+}
+
+// AwaitRoom waits until the host has room for a write of that many bytes, which may then wait for the store or the disk.
+func (c *Calls) AwaitRoom(ctx context.Context, bytes int) (giveBack func(), err error) {
+	cost := int64(min(bytes, 2*MaxWrite))
+	if cost <= 4*smallPiece {
+		return func() {}, nil
+	}
+	if err := c.Sandbox.Wake(ctx); err != nil { // first, or a wait for memory would keep the room from others
+		return func() {}, err
+	}
+	if err := c.Host.bodies.Acquire(ctx, cost); err != nil {
+		return func() {}, err
+	}
+	return func() { c.Host.bodies.Release(cost) }, nil
 }
 
 // A Turn is one sandbox's own, so that others' calls cannot hold up all of its. The zero value is ready for use.

@@ -70,6 +70,9 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 		}
 		if failedFor > patience || permanent && time.Since(failingSince) > permanentPatience {
 			if fs.isClient(req.Pid) {
+				if permanent {
+					fs.damage.Store(req.Pid, damage{uptime(), failure.Error()})
+				}
 				return fuse.EIO
 			}
 			if time.Since(reported) >= time.Second {

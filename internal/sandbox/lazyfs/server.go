@@ -34,6 +34,7 @@ type server struct {
 	wantedSlots, idleSlots, fileSlots chan struct{}
 
 	usageTexts sync.Map // of chan []byte, by token
+	damage     sync.Map // of damage, by the client's thread
 
 	lookups, listings, reads, readBytes, warmedBytes, retries atomic.Int64
 }

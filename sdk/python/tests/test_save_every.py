@@ -81,3 +81,17 @@ def test_a_loss_goes_back_only_to_the_last_save(cluster):
     box.resume(host="host1")
     assert box.exec(ASK).stdout == sums
     assert cluster.cli("fsck").returncode == 0
+
+
+@pytest.mark.parametrize("how", ["attached", "overtaken"])
+def test_a_caller_that_only_follows_output_keeps_no_save_away(cluster, how):
+    """CO-2. E2B's background commands are ordinary calls, which later ones overtake."""
+    with cluster.yard.create(save_every=1) as box:
+        if how == "attached":
+            output = iter(box.start("echo ready; sleep 999"))
+            next(output)
+        else:
+            background(box.exec, "sleep 999")
+            until(box.commands, "the call")
+        box.exec("touch /step")
+        await_save(box)

@@ -244,9 +244,9 @@ class AsyncSandbox(Uncopied):
                             with self._counting_delay("Guest/ReadFile"):
                                 if (piece := await anext(pieces, None)) is None:
                                     return
-                            attempts.progressed()
                             target["generation"] = self._observe(piece) or target["generation"]
-                            data = base64.b64decode(piece.get("data", ""))
+                            if data := base64.b64decode(piece.get("data", "")):
+                                attempts.progressed()  # a repeat sends empty pieces while it checks what we have
                             done, checksum = done + len(data), piece.get("checksum", 0)
                             yield data
             except Unavailable as error:
