@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,8 @@ type Result struct {
 type Output struct {
 	Stdout, Stderr io.Writer
 	Started        func(*api.Started)
+	// Leaves says that if the call ends before the command, nobody will come back for the rest. The command then need not wait for that.
+	Leaves bool
 }
 
 // Run runs a bash script and collects its output.
@@ -142,6 +145,9 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 		return err
 	})
 	s.noteLoss(err)
+	if out.Leaves && started != nil && result.Exit == nil && api.FailureOf(err).GetExit() == nil {
+		go s.leave(context.WithoutCancel(ctx), target, started.Command)
+	}
 	result.Stdout, result.Stderr = stdout.kept.Bytes(), stderr.kept.Bytes()
 	if exit := api.FailureOf(err).GetExit(); exit != nil {
 		result.Exit = exit
@@ -150,6 +156,19 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 		err = api.Uninterrupted(err)
 	}
 	return result, err
+}
+
+// leave makes one try. If that fails, the host stops waiting after a minute.
+func (s *Sandbox) leave(ctx context.Context, target *api.Target, command string) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	stream, err := s.client.Guest.Attach(ctx, &api.AttachRequest{Target: target, Command: command, FromNow: true, Begun: true, Leave: true})
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	for stream.Receive() && stream.Msg().GetStarted() == nil {
+	}
 }
 
 // Input writes to the stdin of a command started with KeepStdin or a pty, and then closes it if asked.
@@ -161,6 +180,12 @@ func (s *Sandbox) Input(ctx context.Context, command string, data []byte, thenCl
 // Signal sends a signal to a command.
 func (s *Sandbox) Signal(ctx context.Context, command string, signal int32) error {
 	_, err := guestCall(ctx, s, s.client.Guest.Signal, &api.SignalRequest{Target: s.Target(), Command: command, Signal: signal})
+	return err
+}
+
+// SignalAlone is Signal for the command's first process, without the rest of its group.
+func (s *Sandbox) SignalAlone(ctx context.Context, command string, signal int32) error {
+	_, err := guestCall(ctx, s, s.client.Guest.Signal, &api.SignalRequest{Target: s.Target(), Command: command, Signal: signal, Alone: true})
 	return err
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only a lock in the handle made scripts take turns, and each saves the whole state at its end.
 
-**Fix.** The host has a shell's callers take turns, whatever their handle or client. Each script notes that it is the latest to begin, and one that no longer is saves nothing, and says so.
+**Fix.** The host has a shell's callers take turns, whatever their handle or client. The turn is the command's, known by its tag: one that belonged to the call was lost in a pause (BA-3). Each script notes that it is the latest to begin, and one that no longer is saves nothing, and says so.
 
 **Other ways.** Waiting for an abandoned script could take for ever, and killing it would break a repeat of its key.
 

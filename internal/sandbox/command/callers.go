@@ -168,7 +168,7 @@ func (t *Table) attach(c *command, r *reader) {
 			delete(c.readers, other)
 		}
 	}
-	c.readers[r], c.Followed, r.heard = true, true, time.Now()
+	c.readers[r], c.Followed, r.heard, c.left = true, true, time.Now(), false
 	for i := range c.outputs {
 		o := &c.outputs[i]
 		if r.fromNow {
@@ -186,7 +186,22 @@ func (t *Table) detach(c *command, r *reader) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(c.readers, r)
-	c.awaited = time.Now().Add(callerGrace)
+	c.awaited, c.detached = time.Now().Add(callerGrace), true
+	t.reviewCallersLocked(c)
+}
+
+// leave may come just before the detach of the caller that it speaks for.
+func (t *Table) leave(c *command) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c.left = true
+	t.reviewCallersLocked(c)
+}
+
+func (t *Table) reviewCallersLocked(c *command) {
+	if c.left && len(c.readers) == 0 && c.Exit == nil {
+		c.Followed, c.awaited = false, time.Time{}
+	}
 	for i := range c.outputs {
 		c.outputs[i].kept.Want(c.needed(&c.outputs[i]))
 	}
@@ -201,7 +216,8 @@ func (t *Table) started(c *command, r *reader) *api.ExecEvent {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	started := &api.Started{Command: c.Info.Command, Pid: c.Info.Pid, StdoutOffset: r.offsets[0], StderrOffset: r.offsets[1], Cut: r.cut}
-	if c.Exit == nil {
+	started.Gone = r.offsets[0] < c.outputs[0].kept.Start() || r.offsets[1] < c.outputs[1].kept.Start()
+	if started.Stalled = proto.CloneOf(c.Exit.GetStalled()); c.Exit == nil {
 		started.Stalled = c.stalled()
 	}
 	return &api.ExecEvent{Event: &api.ExecEvent_Started{Started: started}}
@@ -211,16 +227,14 @@ func (t *Table) started(c *command, r *reader) *api.ExecEvent {
 func (t *Table) follow(ctx context.Context, c *command, r *reader, send func(*api.ExecEvent) error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i := 0; ; i = 1 - i {
-		if r.offsets[i] >= c.outputs[i].end() {
-			i = 1 - i
-		}
+	for {
+		i, end := c.next(r.offsets)
 		var err error
 		switch o, at := &c.outputs[i], r.offsets[i]; {
 		case at < o.kept.Start() && (c.Exit != nil || !r.owner):
 			return outputLost(c, at)
 		case at >= o.kept.Start() && at < o.end():
-			err = t.sendOutputLocked(c, r, i, send)
+			err = t.sendOutputLocked(c, r, i, end, send)
 		case c.Exit != nil:
 			return t.sendEndLocked(c, r, send)
 		default:
@@ -241,13 +255,14 @@ func outputLost(c *command, at uint64) error {
 	return api.Verdict(proto.CloneOf(c.Exit), failure)
 }
 
-// sendOutputLocked sends r's next event of output i, unless the spool has just dropped that.
-func (t *Table) sendOutputLocked(c *command, r *reader, i int, send func(*api.ExecEvent) error) (err error) {
+// sendOutputLocked sends r's next event of output i, up to end, unless the spool has just dropped that.
+func (t *Table) sendOutputLocked(c *command, r *reader, i int, end uint64, send func(*api.ExecEvent) error) (err error) {
 	o, at := &c.outputs[i], r.offsets[i]
 	data := func() []byte {
 		t.mu.Unlock()
 		defer t.mu.Lock()
 		data := o.kept.Read(at)
+		data = data[:min(uint64(len(data)), end-at)]
 		if data != nil && i == 0 {
 			err = send(&api.ExecEvent{Event: &api.ExecEvent_Stdout{Stdout: data}})
 		} else if data != nil {

@@ -52,15 +52,18 @@ func (t *Table) kill(c *command) {
 	}
 }
 
-// signal signals a command's process group, unless its first process has ended.
-func (t *Table) signal(ctx context.Context, r *Run, c *command, signal unix.Signal) error {
+// signal signals a command's process group, or its first process alone, unless that has ended.
+func (t *Table) signal(ctx context.Context, r *Run, c *command, signal unix.Signal, alone bool) error {
 	t.mu.Lock()
 	running, pid := c.running(), int(c.Info.Pid)
 	t.mu.Unlock()
 	if !running {
 		return nil
 	}
-	if err := r.Jail.Signal(ctx, -pid, signal); !errors.Is(err, unix.ESRCH) {
+	if !alone {
+		pid = -pid
+	}
+	if err := r.Jail.Signal(ctx, pid, signal); !errors.Is(err, unix.ESRCH) {
 		return err
 	}
 	return nil
@@ -74,7 +77,7 @@ func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession
 	c.lastCall = c.lastCall || c.Ending != nil // nobody wants to wait for its filter
 	t.mu.Unlock()
 	// The first process goes first, so that it never acts on the death of another.
-	if err := t.signal(ctx, r, c, unix.SIGKILL); err != nil || ended {
+	if err := t.signal(ctx, r, c, unix.SIGKILL, false); err != nil || ended {
 		return err
 	}
 	if wholeSession {

@@ -49,6 +49,7 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 			if err := t.Once(ctx, execKey(id), func(r *Run) error { return t.spawn(r, id, req) }); err != nil {
 				return err
 			}
+			done()
 			c = t.find(id)
 		} else if err := t.Sandbox.Wake(ctx); err != nil {
 			return err
@@ -82,6 +83,10 @@ func (t *Table) HasStarted(key string) bool {
 // Attach sends the events of a command that is running or has lately ended.
 func (t *Table) Attach(ctx context.Context, req *api.AttachRequest, send func(*api.ExecEvent) error) error {
 	err := t.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
+		if req.Leave {
+			t.leave(c)
+			return send(t.started(c, &reader{}))
+		}
 		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, fromNow: req.FromNow, cut: req.Cut}
 		return t.stream(ctx, c, r, func(event *api.ExecEvent) error {
 			if err := send(event); err != nil || event.GetStarted() == nil {
@@ -189,7 +194,7 @@ func (t *Table) Signal(ctx context.Context, req *api.SignalRequest) error {
 			if unix.Signal(req.Signal) == unix.SIGKILL {
 				return t.killInside(t.Life, r, c, false)
 			}
-			return t.signal(t.Life, r, c, unix.Signal(req.Signal))
+			return t.signal(t.Life, r, c, unix.Signal(req.Signal), req.Alone)
 		})
 	})
 }

@@ -96,8 +96,17 @@ func (t *Table) tidyLocked() {
 	if forgotten > 0 {
 		t.list = slices.DeleteFunc(t.list, func(c *command) bool { return c.forgotten })
 	}
-	host.results.Add(int64(len(ended) - forgotten - t.results))
-	t.results = len(ended) - forgotten
+	results := 0
+	for _, c := range ended {
+		if c.keptBytes() == 0 || crowded && c.ToldNs != 0 {
+			c.order = nil
+		}
+		if !c.forgotten {
+			results += 1 + cap(c.order)*turnBytes/resultBytes
+		}
+	}
+	host.results.Add(int64(results - t.results))
+	t.results = results
 	if fresh > keptStaleOutput/2 && t.tidying == nil {
 		t.tidying = time.AfterFunc(freshFor, func() {
 			defer panics.Recover(t.Sandbox.LoseTo)

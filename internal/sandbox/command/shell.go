@@ -1,13 +1,17 @@
 package command
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/devices"
@@ -47,7 +51,7 @@ var bashNames = func() (all string) {
 // The parts of bash's __forkyard_state. They start no process unless a function has a here-document, and use $1 in place of a pipe.
 var (
 	// bashNames leaves out the variables that have only attributes.
-	bashListVariables = `command declare -p >|"$1"; while IFS=' ' command read -r _ _ __forkyard_name; do ` +
+	bashListVariables = `command declare -p >|"$1"; while command read -r __forkyard_name; do __forkyard_name=${__forkyard_name#declare -* }; ` +
 		`[[ $__forkyard_name == *[!A-Za-z0-9_]* ]] || __forkyard_bare+=("$__forkyard_name"); done <"$1"; ` +
 		`for __forkyard_name in` + bashNames + ` "${__forkyard_bare[@]}"; do ` +
 		`case $__forkyard_name in ` + bashOwn + `) ;; *) __forkyard_all+=("$__forkyard_name");; esac; done; `
@@ -60,10 +64,10 @@ var (
 	bashFunctions = `command declare -f >|"$1"; command read -rd '' __forkyard_text <"$1"; [[ $__forkyard_text != *'<<'* ]] || { ` +
 		`command declare -F >|"$1"; command mapfile -t __forkyard_bare <"$1"; for __forkyard_name in "${__forkyard_bare[@]##* }"; do ` +
 		`command declare -f -- "$__forkyard_name" >|"$1"; command read -rd '' __forkyard_text <"$1"; ` +
-		`[[ $__forkyard_text != *[!\<]'<<'[!\<]* ]] || ( command shopt -s extglob; command shopt -u expand_aliases; command set -f; ` +
-		`command eval "__forkyard_copy ${__forkyard_text#*"$__forkyard_name"}" && IFS=$' \t\n;' && ` +
-		`[[ $(command printf %s ${__forkyard_text#*"$__forkyard_name"}) == ` +
-		`"$(__forkyard_text=$(command declare -f __forkyard_copy); command printf %s ${__forkyard_text#__forkyard_copy})" ]] ) || ` +
+		`[[ $__forkyard_text != *[!\<]'<<'[!\<]* ]] || ( command shopt -s extglob; command shopt -u expand_aliases; ` +
+		`command eval "__forkyard_copy ${__forkyard_text#*"$__forkyard_name"}" && __forkyard_copy=$(command declare -f __forkyard_copy) && ` +
+		`__forkyard_text=${__forkyard_text#*"$__forkyard_name"} __forkyard_copy=${__forkyard_copy#__forkyard_copy} && ` +
+		`[[ $__forkyard_text == "$__forkyard_copy" || ${__forkyard_text//[[:space:];]} == "${__forkyard_copy//[[:space:];]}" ]] ) || ` +
 		`command eval "function $__forkyard_name { command echo '` + refusal +
 		`bash cannot save the here-document of '\"\$FUNCNAME\"'; define it in the script that calls it' >&2; exit ` + strconv.Itoa(refusalCode) + `; }"; ` +
 		`done; }; command echo shopt -s extglob; command declare -f; `
@@ -132,8 +136,9 @@ func inShell(req *api.ExecRequest, uid uint32, specEnv map[string]string) string
 	oneLine := strings.ReplaceAll(quote(req.Script), "\n", `'"$__forkyard_nl"'`)
 	note, check := followSpec(specEnv, req.Env)
 	return fmt.Sprintf(`__forkyard_nl=${IFS#??}; if [ -n "${BASH_VERSION-}" ]; then eval %[1]s; else eval %[2]s; fi; %[5]s`+
-		`__forkyard_save() { __forkyard_saved=1; trap '' XFSZ; unset __forkyard_lost; %[6]s`+followRename+
-		`IFS= command read __forkyard_latest <%[3]s-latest; [ "$__forkyard_latest" = "$$" ] && `+
+		`__forkyard_save() { __forkyard_saved=1; unset -f command; [ -z "${BASH_VERSION-}" ] || trap - DEBUG RETURN; `+
+		`trap '' XFSZ; unset __forkyard_lost; %[6]s`+followRename+
+		`command read __forkyard_latest <%[3]s-latest; [ "$__forkyard_latest" = "$$" ] && `+
 		`{ __forkyard_state %[3]s-scratch; command echo "$__forkyard_rest"; } >|"%[3]s-$((!__forkyard_at))" && command printf "$((!__forkyard_at))" 1<>%[3]s; }; `+
 		`__forkyard_at=0; trap '{ [ -n "${__forkyard_saved-}" ] || __forkyard_save; }`+unsaved+`' EXIT; `+
 		`{ echo $$ 1<>%[3]s-latest; [ ! -s %[3]s ] || `+
@@ -143,26 +148,44 @@ func inShell(req *api.ExecRequest, uid uint32, specEnv map[string]string) string
 		quote(bashState), quote(posixState), shellFiles(req.Shell, uid)[0], oneLine, note, check, checkDirectory(req.Script))
 }
 
-// awaitShell has a shell's callers take turns. A script whose caller has gone holds nobody up, and saves nothing once another has begun.
+// shellTag is that of a shell's scripts, by which they are known after a pause too.
+func shellTag(name string, uid uint32) string {
+	return fmt.Sprintf("forkyard.shell-%d-%x", uid, hashKey(name))
+}
+
+// holdsShell is false for a script whose caller has gone. That saves nothing once another has begun.
+func (c *command) holdsShell(tag string) bool {
+	return c.Info.Tag == tag && c.running() && (len(c.readers) > 0 || !c.detached && time.Now().Before(c.awaited))
+}
+
+// awaitShell has a shell's scripts take turns. done must follow the start.
 func (t *Table) awaitShell(ctx context.Context, id string, req *api.ExecRequest) (done func(), err error) {
 	if req.Shell == "" {
 		return func() {}, nil
 	}
-	hash := hashKey(fmt.Sprintf("shell %q %q", req.Shell, req.User))
+	var tag string
+	if err := t.Sandbox.Inside(ctx, func(*Run) error {
+		user, _ := t.Sandbox.LookUpUser(cmp.Or(req.User, t.Spec.User)) // the start meets any failure again
+		tag = shellTag(req.Shell, user.UID)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	hash := hashKey(tag)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.claimed[hash] {
-		if slices.Contains(t.keys, hashKey(execKey(id))) { // the turn may be that of its own first try
-			return func() {}, nil
-		} else if err := t.awaitProgramLocked(ctx); err != nil {
+	for t.claimed[hash] || slices.ContainsFunc(t.list, func(c *command) bool { return c.holdsShell(tag) && c.Info.Command != id }) {
+		brief, cancel := context.WithTimeout(ctx, time.Second) // nothing tells of a caller that does not come back
+		err := t.awaitProgramLocked(brief)
+		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
 			return nil, err
 		}
 	}
 	t.claimed[hash] = true
-	return func() {
+	return sync.OnceFunc(func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		delete(t.claimed, hash)
 		t.notifyLocked()
-	}, nil
+	}), nil
 }

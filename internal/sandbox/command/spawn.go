@@ -45,7 +45,9 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 			return err
 		}
 	}
+	tag := req.Tag
 	if req.Shell != "" {
+		tag = cmp.Or(tag, shellTag(req.Shell, program.UID))
 		if err := r.Jail.MakePrivate(t.Life, program.UID, program.GID, shellFiles(req.Shell, program.UID)...); err != nil {
 			return t.spawnError(r, "a shell", program.Dir, err)
 		}
@@ -55,7 +57,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 		shown = []string{"bash", "-c", req.Script}
 	}
 	c := t.newCommand(&CommandState{
-		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: req.Tag, Pty: req.Pty != nil},
+		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: tag, Pty: req.Pty != nil},
 		Entry: entry, Keyed: true, Background: req.Background, Followed: !req.Background, Awaited: true,
 		MaxOutput: maxOutputOf(req), Keep: req.Keep, Request: requestHash(req),
 		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},

@@ -189,6 +189,7 @@ func (t *Table) keepLocked(c *command, o *output, data []byte) {
 	}
 	o.kept.Append(data)
 	o.keepTail(data)
+	c.noteTurn(o)
 	c.trim(o)
 }
 

@@ -93,8 +93,11 @@ type command struct {
 	feeding bool
 	readers map[*reader]bool
 	// awaited is until when output is kept for a caller that is not there.
-	awaited  time.Time
-	oomKills uint64 // the jail's count when the command began in it
+	awaited time.Time
+	// detached says that a caller has gone, and left that one has for good, with none since.
+	detached, left bool
+	order          order
+	oomKills       uint64 // the jail's count when the command began in it
 	// earlierCPU is what it had used before it was restored in that jail.
 	earlierCPU time.Duration
 	// refusedForks is the jail's count of those, as last read before then.

@@ -1,0 +1,15 @@
+# A talkative job waited a minute for a caller that could not come back
+
+**Ids.** CN-8, CN-15. **Found** by the independent check of afa1f0ce.
+
+**How it showed.** After one `docker logs`, or E2B's `disconnect`, a job that printed 50 MB stood still for a minute. The container ended as `dead`.
+
+**Cause.** The host keeps all output for a caller that has gone, as our own clients come back. Those protocols cannot.
+
+**Fix.** When such a call ends before its command, the gateway says so with `AttachRequest.leave`. The command is then as one that nobody has followed.
+
+**Other ways.** A flag on the first call would also drop output during the gateway's own retries.
+
+**Cost.** One more call each time. If the gateway itself dies, the job still waits.
+
+**Test.** `test_a_caller_that_has_left_holds_nothing_up_and_a_part_is_no_log`, in `test_docker.py`, and `test_a_job_does_not_wait_for_a_caller_that_has_disconnected`, in `test_e2b.py`.
