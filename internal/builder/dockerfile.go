@@ -258,7 +258,7 @@ func (d *dockerBuild) stageOrImage(ctx context.Context, name string, index int) 
 	if name == "scratch" {
 		return nil, unsupported("FROM scratch, as a stage needs sh")
 	}
-	base, err := d.Image(ctx, name, nil, d.Log)
+	base, err := d.From(ctx, name, nil, d.Log)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Only the gateway that served the start knew of the failure. Another took the host's `NotFound` for "yet to start", and answered null, which the CLI reads as 0.
 
-**Fix.** The host keeps a start that was `Invalid` among its results, so it is saved, and `Attach` gives that error. A start is answered only once the host knows of it, and a fault before that is an HTTP error. Null is left for an exec that is under ten minutes old, which no host can have forgotten, and never goes to the CLI.
+**Fix.** The host keeps a start that was `Invalid` among its results, so it is saved, and `Attach` gives that error. A start is answered only once the host knows of it, and a fault before that is an HTTP error. After a second it is answered anyway, or a pause would use up docker-py's timeout (BA-7). Null is left for an exec that is under ten minutes old, which no host can have forgotten, and never goes to the CLI.
 
 **Other ways.** Running `exit 127` under the same key needs a shell in the image.
 

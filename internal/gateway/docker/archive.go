@@ -26,7 +26,7 @@ func followLinks(r *http.Request, c *container, at string) (string, error) {
 	done, rest := "/", strings.Split(at, "/")
 	for links := 0; len(rest) > 0; {
 		next := path.Join(done, rest[0])
-		if rest = rest[1:]; len(next) <= len(done) {
+		if rest = rest[1:]; len(next) <= len(done) || next == "/dev" { // of which file calls see only shm
 			done = next
 			continue
 		}
@@ -169,7 +169,7 @@ func putArchive(w http.ResponseWriter, r *http.Request, c *container) error {
 
 func refuseNonDirectory(r *http.Request, c *container, at string) error {
 	info, err := c.Stat(r.Context(), at)
-	if api.KindOf(err) == api.NotFound {
+	if kind := api.KindOf(err); kind == api.NotFound || kind == api.Invalid { // the host judges such a path
 		return nil
 	} else if err == nil && info.Mode&unix.S_IFMT != unix.S_IFDIR {
 		return api.Errorf(api.Invalid, "cannot overwrite non-directory %q with a directory", at)

@@ -34,6 +34,7 @@ var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]*$`)
 type settings struct {
 	Image, ImageID                        string
 	Tty, OpenStdin, StdinOnce, AutoRemove bool      `json:",omitzero"`
+	Init                                  bool      `json:",omitzero"`
 	StopSignal                            string    `json:",omitzero"`
 	StopTimeout                           *int      `json:",omitzero"`
 	Memory                                int64     `json:",omitzero"`
@@ -159,7 +160,7 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	}
 	encoded, _ := json.Marshal(settings{
 		Image: req.Image, ImageID: imageID(image), Tty: req.Tty, OpenStdin: req.OpenStdin, StdinOnce: req.StdinOnce,
-		StopSignal: req.StopSignal, StopTimeout: req.StopTimeout,
+		StopSignal: req.StopSignal, StopTimeout: req.StopTimeout, Init: req.HostConfig.Init,
 		AutoRemove: req.HostConfig.AutoRemove, Memory: req.HostConfig.Memory, ConsoleSize: req.HostConfig.ConsoleSize,
 	})
 	labels := map[string]string{}

@@ -96,7 +96,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 		{"POST /commit", h.commit, "container repo tag pause"},
 		{"POST /images/create", h.pull, "fromImage tag platform"},
 		{"GET /images/json", h.listImages, "all only_ids filters"},
-		{"GET /images/{name...}", h.onImage("/json", inspectImage), ""},
+		{"GET /images/{name...}", h.onImage("/json", h.inspectImage), ""},
 		{"POST /images/{name...}", h.onImage("/tag", h.tagImage), "repo tag force"},
 		{"DELETE /images/{name...}", h.onImage("", h.removeImage), "force noprune"},
 	} {

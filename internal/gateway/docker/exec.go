@@ -153,6 +153,7 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 	}
 
 	// The answer begins only once the host knows of the command, as the client may inspect it at once.
+	// But a client's timeout covers the wait for that, so a start that is held up does its waiting within the stream.
 	s := &stream{}
 	open := sync.OnceValue(func() error { return s.hijack(w, r, start.Tty) })
 	if r.ProtoMajor != 1 {
@@ -160,6 +161,7 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 	}
 	ctx := context.WithoutCancel(r.Context()) // the end of the client's input would cancel it
 	out := output(s, start.Tty, strings.Contains(e.outputs, "o"), strings.Contains(e.outputs, "e"))
+	out.Leaves = true
 	out.Started = func(*api.Started) {
 		var input func([]byte, bool) error
 		if req.KeepStdin {
@@ -169,14 +171,15 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 			go s.feed(input)
 		}
 	}
+	late := time.AfterFunc(time.Second, func() { _ = open() }) // its error is kept
 	res, err := e.Exec(ctx, req, out)
 	ended := e.endOf(res, err)
-	if res.Command == "" && ended.fault != nil {
+	if late.Stop() && res.Command == "" && ended.fault != nil {
 		return ended.fault
 	} else if err := open(); err != nil {
 		return err
 	}
-	if res.Command == "" {
+	if res.Command == "" && ended.fault == nil {
 		go s.feed(nil)
 		_, _ = io.WriteString(out.Stdout, api.FailureOf(err).Message+"\n")
 	}

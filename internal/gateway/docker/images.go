@@ -18,25 +18,13 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 )
 
-// untagged begins the name of a commit that was given none.
+// untagged begins the name under which an image stays, until it is removed, whatever becomes of its tags.
 const untagged = "docker-commit-"
 
-// shortName leaves out what Docker takes for granted.
-func shortName(name string) string {
-	if rest, ok := strings.CutPrefix(name, "docker.io/"); ok {
-		name = strings.TrimPrefix(rest, "library/")
-	}
-	return strings.TrimSuffix(name, ":latest")
-}
-
-func withTag(name string) string {
-	if strings.ContainsAny(path.Base(name), ":@") {
-		return name
-	}
-	return name + ":latest"
-}
+func isUntagged(image *api.Image) bool { return strings.HasPrefix(image.Name, untagged) }
 
 // reference joins a request's tag or digest to the name in another of its parameters.
 func reference(r *http.Request, parameter string) string {
@@ -46,7 +34,7 @@ func reference(r *http.Request, parameter string) string {
 	} else if tag != "" && name != "" {
 		name += ":" + tag
 	}
-	return shortName(name)
+	return builder.ShortName(name)
 }
 
 // imageID covers the settings as well as the files, as Docker's does.
@@ -64,20 +52,14 @@ func (h *Handler) findImage(ctx context.Context, what string) (*api.Image, error
 			return image, nil
 		}
 	}
-	short := shortName(what)
-	for _, registry := range []string{"", "docker.io/", "docker.io/library/"} {
-		for _, name := range []string{short, withTag(short)} {
-			image, err := client.Call(ctx, h.yard, h.yard.Yard.GetImage, &api.GetRequest{Id: registry + name})
-			if api.KindOf(err) != api.NotFound {
-				return image, err
-			}
-		}
+	found, err := builder.Namesakes(ctx, h.yard, what)
+	if err == nil && len(found) == 0 {
+		found, err = h.withID(ctx, what)
 	}
-	found, err := h.withID(ctx, what)
 	if len(found) == 0 {
-		return nil, cmp.Or(err, api.Errorf(api.NotFound, "No such image: %.300s", withTag(what)))
+		return nil, cmp.Or(err, api.Errorf(api.NotFound, "No such image: %.300s", builder.WithTag(what)))
 	}
-	return found[0], nil
+	return found[max(slices.IndexFunc(found, isUntagged), 0)], nil // no other image can take that name
 }
 
 // withID returns an image under each of its names.
@@ -107,7 +89,7 @@ func (h *Handler) onImage(verb string, serve func(http.ResponseWriter, *http.Req
 
 func describeImage(image *api.Image, created any) object {
 	tags, digests := []string{}, []string{}
-	if name := withTag(shortName(image.Name)); strings.Contains(name, "@") {
+	if name := builder.WithTag(builder.ShortName(image.Name)); strings.Contains(name, "@") {
 		digests = append(digests, name)
 	} else if !strings.HasPrefix(name, untagged) {
 		tags = append(tags, name)
@@ -118,7 +100,15 @@ func describeImage(image *api.Image, created any) object {
 	}
 }
 
-func inspectImage(w http.ResponseWriter, _ *http.Request, image *api.Image) error {
+func (h *Handler) inspectImage(w http.ResponseWriter, r *http.Request, image *api.Image) error {
+	if isUntagged(image) {
+		all, err := h.withID(r.Context(), imageID(image))
+		if err != nil {
+			return err
+		} else if tagged := slices.DeleteFunc(all, isUntagged); len(tagged) > 0 {
+			image = tagged[0]
+		}
+	}
 	return reply(w, http.StatusOK, describeImage(image, image.Created.AsTime()))
 }
 
@@ -131,13 +121,21 @@ func (h *Handler) listImages(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	listed := []object{}
+	listed, tagged := []object{}, map[string]bool{}
 	for _, image := range all.Images {
+		if !isUntagged(image) {
+			tagged[imageID(image)] = true
+		}
+	}
+	for _, image := range all.Images {
+		if isUntagged(image) && tagged[imageID(image)] {
+			continue
+		}
 		if f.allow("reference", func(pattern string) bool {
-			if withTag(pattern) != pattern {
+			if builder.WithTag(pattern) != pattern {
 				pattern += ":*"
 			}
-			matches, _ := path.Match(withTag(shortName(pattern)), withTag(shortName(image.Name)))
+			matches, _ := path.Match(builder.WithTag(builder.ShortName(pattern)), builder.WithTag(builder.ShortName(image.Name)))
 			return matches
 		}) {
 			h.imageNames.Set(imageID(image), image.Name)
@@ -147,23 +145,67 @@ func (h *Handler) listImages(w http.ResponseWriter, r *http.Request) error {
 	return reply(w, http.StatusOK, listed)
 }
 
+// keep lets an image outlast its name.
+func (h *Handler) keep(ctx context.Context, image *api.Image) error {
+	all, err := h.withID(ctx, imageID(image))
+	if err == nil && !slices.ContainsFunc(all, isUntagged) {
+		_, err = client.Call(ctx, h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: untagged + client.NewKey(), Image: image.Name})
+	}
+	return err
+}
+
+// tag gives an image another name. One that had that name stays, as under Docker.
+func (h *Handler) tag(ctx context.Context, image *api.Image, name string) error {
+	before, err := client.Call(ctx, h.yard, h.yard.Yard.GetImage, &api.GetRequest{Id: name})
+	if err == nil && imageID(before) != imageID(image) {
+		err = h.keep(ctx, before)
+	}
+	if err == nil || api.KindOf(err) == api.NotFound {
+		_, err = client.Call(ctx, h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: name, Image: image.Name})
+	}
+	return err
+}
+
 func (h *Handler) tagImage(w http.ResponseWriter, r *http.Request, image *api.Image) error {
-	if _, err := client.Call(r.Context(), h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: reference(r, "repo"), Image: image.Name}); err != nil {
+	if err := h.tag(r.Context(), image, reference(r, "repo")); err != nil {
 		return err
 	}
 	return reply(w, http.StatusCreated, nil)
 }
 
+// removeImage removes a name in all its spellings, and with its last name the image.
 func (h *Handler) removeImage(w http.ResponseWriter, r *http.Request, image *api.Image) error {
-	if all, err := h.withID(r.Context(), r.PathValue("name")); err != nil {
+	ctx := r.Context()
+	doomed, err := builder.Namesakes(ctx, h.yard, r.PathValue("name"))
+	if err != nil {
 		return err
-	} else if len(all) > 1 {
+	}
+	all, err := h.withID(ctx, imageID(image))
+	if err != nil {
+		return err
+	}
+	tags := map[string]bool{}
+	for _, one := range all {
+		if !isUntagged(one) {
+			tags[builder.ShortName(one.Name)] = true
+		}
+	}
+	if len(tags) <= 1 {
+		doomed = append(all, doomed...)
+	} else if len(doomed) == 0 {
 		return conflict("unable to delete %s - image is referenced in multiple repositories; give its name", r.PathValue("name"))
 	}
-	if _, err := client.Call(r.Context(), h.yard, h.yard.Yard.DeleteImage, &api.GetRequest{Id: image.Name}); err != nil {
-		return err
+	for _, one := range slices.Backward(doomed) {
+		if imageID(one) != imageID(image) { // it had lost the name to this one
+			if err := h.keep(ctx, one); err != nil {
+				return err
+			}
+		}
+		if _, err := client.Call(ctx, h.yard, h.yard.Yard.DeleteImage, &api.GetRequest{Id: one.Name}); err != nil {
+			return err
+		}
 	}
-	return reply(w, http.StatusOK, []object{{"Untagged": withTag(image.Name)}})
+	return reply(w, http.StatusOK, []object{{"Untagged": builder.WithTag(image.Name)}})
 }
 
 func (h *Handler) pull(w http.ResponseWriter, r *http.Request) error {
@@ -191,7 +233,7 @@ func (h *Handler) pull(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, object{"status": status + withTag(name)})
+	return reply(w, http.StatusOK, object{"status": status + builder.WithTag(name)})
 }
 
 func (h *Handler) commit(w http.ResponseWriter, r *http.Request) error {
@@ -212,8 +254,10 @@ func (h *Handler) commit(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	name := cmp.Or(reference(r, "repo"), untagged+snap.Id)
-	image, err := client.Call(r.Context(), h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: name, Snapshot: snap.Id})
+	image, err := client.Call(r.Context(), h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: untagged + snap.Id, Snapshot: snap.Id})
+	if name := reference(r, "repo"); err == nil && name != "" {
+		err = h.tag(r.Context(), image, name)
+	}
 	if err != nil {
 		return err
 	}

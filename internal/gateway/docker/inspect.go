@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/builder"
 )
 
 const created, running, paused, exited, dead = "created", "running", "paused", "exited", "dead"
@@ -25,6 +26,8 @@ type state struct {
 	started time.Time
 	end
 	oomKilled bool
+	// failure is why it could not start.
+	failure string
 	// stored says that it counts as running, but goes on only at a call, as after a drain.
 	stored bool
 }
@@ -42,8 +45,10 @@ func (h *Handler) state(ctx context.Context, c *container) (s state, err error) 
 		return state{status: dead, end: end{-1, api.Errorf(api.SandboxLost, "the container's state is lost")}}, nil
 	}
 	main, err := h.mainEntry(ctx, c)
-	if main == nil || err != nil {
-		return state{status: created}, err
+	if err != nil {
+		return s, err
+	} else if main == nil {
+		return h.unstarted(ctx, c)
 	}
 	s = state{status: running, started: main.Started.AsTime(), oomKilled: main.Exit.GetOomKills() > 0}
 	if main.Exit != nil {
@@ -56,6 +61,18 @@ func (h *Handler) state(ctx context.Context, c *container) (s state, err error) 
 		s.stored = record.State == api.Sandbox_PAUSED
 	}
 	return s, nil
+}
+
+// unstarted is the state of a container with no main process. After a start that has failed, it has an exit code.
+func (h *Handler) unstarted(ctx context.Context, c *container) (state, error) {
+	s := state{status: created}
+	log, err := h.log(ctx, c)
+	for _, entry := range log.GetEntries() {
+		if entry.Exit == nil && entry.Error != "" && !isNote(entry) {
+			s.code, s.failure = cannotRun(entry.Error), entry.Error
+		}
+	}
+	return s, err
 }
 
 // shownState is state, but a container that has removed itself is not found.
@@ -87,7 +104,7 @@ func (h *Handler) inspect(w http.ResponseWriter, r *http.Request, c *container) 
 	if err != nil {
 		return err
 	}
-	config, fault, network := describeSpec(c.record.Spec), "", "none"
+	config, fault, network := describeSpec(c.record.Spec), s.failure, "none"
 	maps.Copy(config, object{
 		"Image": c.Image, "Labels": c.labels(), "Tty": c.Tty, "OpenStdin": c.OpenStdin, "StdinOnce": c.StdinOnce,
 		"StopSignal": c.StopSignal, "StopTimeout": c.StopTimeout,
@@ -150,7 +167,9 @@ func (f filters) allowContainer(c *container) bool {
 		}
 	}
 	return f.allow("id", func(id string) bool { return strings.HasPrefix(c.ID, id) }) &&
-		f.allow("ancestor", func(image string) bool { return shortName(image) == shortName(c.Image) || image == c.ImageID }) &&
+		f.allow("ancestor", func(image string) bool {
+			return builder.ShortName(image) == builder.ShortName(c.Image) || image == c.ImageID
+		}) &&
 		f.allow("name", func(pattern string) bool {
 			name, err := regexp.Compile(pattern)
 			return err == nil && (name.MatchString(c.name()) || name.MatchString("/"+c.name()))

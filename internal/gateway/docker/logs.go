@@ -28,6 +28,19 @@ func (c countdown) Write(p []byte) (int, error) {
 	return n, err
 }
 
+// untilDone passes on what is written until its context ends.
+type untilDone struct {
+	ctx context.Context
+	to  io.Writer
+}
+
+func (w untilDone) Write(p []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.to.Write(p)
+}
+
 // copyOutput writes what the main command has printed, or what it will print, or both. Its entry is main.
 func (c *container) copyOutput(ctx context.Context, main *api.LogEntry, out client.Output, past, future bool) error {
 	future = future && main.GetExit() == nil
@@ -42,7 +55,18 @@ func (c *container) copyOutput(ctx context.Context, main *api.LogEntry, out clie
 	if past {
 		attach = c.Attach
 	}
-	out.Started = func(started *api.Started) { cut = started.Cut }
+	// What is known to be a part is not sent at all, as docker-py's streams take an error for the end.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	begin := out.Started
+	out.Stdout, out.Stderr, out.Leaves = untilDone{ctx, out.Stdout}, untilDone{ctx, out.Stderr}, true
+	out.Started = func(started *api.Started) {
+		if cut = started.Cut || started.Gone; cut {
+			cancel()
+		} else if begin != nil {
+			begin(started)
+		}
+	}
 	res, err := attach(ctx, c.mainKey(), out)
 	switch {
 	case cut || api.KindOf(err) == api.NotFound && main.Exit != nil:
@@ -88,11 +112,11 @@ func (h *Handler) logs(w http.ResponseWriter, r *http.Request, c *container) err
 	}
 	w.Header().Set("Content-Type", "application/vnd.docker.raw-stream")
 	to := &flushed{w: w}
-	if isOn(r, "follow") {
-		_, _ = to.Write(nil)
-	}
 	out := output(to, c.Tty, isOn(r, "stdout"), isOn(r, "stderr"))
 	out.Stdout, out.Stderr = byLine{out.Stdout}, byLine{out.Stderr}
+	if isOn(r, "follow") {
+		out.Started = func(*api.Started) { _, _ = to.Write(nil) }
+	}
 	err = c.copyOutput(r.Context(), main, out, tail != "0", isOn(r, "follow"))
 	if err != nil && to.begun {
 		abort(w)

@@ -35,9 +35,14 @@ func (c *container) mainKey() string { return "docker-" + c.ID }
 // A note is an empty command, by which the log shows any gateway what a client has asked for.
 const signalNote, pauseNote, unpauseNote = ": docker kill", ": docker pause", ": docker unpause"
 
+func isNote(entry *api.LogEntry) bool {
+	return entry.Command == signalNote || entry.Command == pauseNote || entry.Command == unpauseNote
+}
+
+// note runs in the background, as all our own commands do. Whoever hears of a command's end uses up the report of a fault.
 func (c *container) note(ctx context.Context, text string) error {
-	res, err := c.Exec(ctx, &api.ExecRequest{Script: text}, client.Output{})
-	if kind := api.KindOf(err); res.Exit != nil || kind == api.Invalid || kind == api.LimitExceeded { // it is logged even so
+	_, err := c.Exec(ctx, &api.ExecRequest{Script: text, Background: true}, client.Output{})
+	if kind := api.KindOf(err); kind == api.Invalid || kind == api.LimitExceeded { // it is logged even so
 		return nil
 	}
 	return err
@@ -52,24 +57,18 @@ func (h *Handler) log(ctx context.Context, c *container) (*api.CommandLog, error
 	return log, err
 }
 
-// Under Docker the main process is process 1, which others in its container cannot end with these.
-var harmlessToInit = []unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGKILL, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2}
-
 // mainEntry returns the log's entry of the main command, or nil before its start. It is the first that began in this sandbox.
 // Whoever finds that it has ended ends the container.
 func (h *Handler) mainEntry(ctx context.Context, c *container) (main *api.LogEntry, err error) {
 	log, err := h.log(ctx, c)
-	signalled := false
 	for _, entry := range log.GetEntries() {
-		signalled = signalled || entry.Command == signalNote
-		ran := (entry.Exit != nil || entry.Error == "") && entry.Command != pauseNote && entry.Command != unpauseNote
+		ran := (entry.Exit != nil || entry.Error == "") && !isNote(entry)
 		if ran && (main == nil || entry.Started.AsTime().Before(main.Started.AsTime())) {
 			main = entry
 		}
 	}
-	if exit := main.GetExit(); slices.Contains(harmlessToInit, unix.Signal(exit.GetSignal())) &&
-		!signalled && exit.OomKills == 0 && main.Error == "" && len(log.Entries) > 1 {
-		main.Exit = nil // an exec has done that, as by `pkill sleep`, so the container runs on
+	if main.GetExit() != nil && c.outlives(main, log.Entries) {
+		main.Exit = nil
 	}
 	if main.GetExit() != nil && !log.Saved && !c.ended.Load() {
 		err = h.endContainer(ctx, c)
@@ -91,7 +90,12 @@ func (h *Handler) endContainer(ctx context.Context, c *container) error {
 		return err
 	}
 	// Daemons belong to no command. An image with no shell keeps its own until it is removed.
-	_, _ = c.Exec(ctx, &api.ExecRequest{Script: "kill -9 -1", User: "0", Workdir: "/", Unlogged: true}, client.Output{})
+	killAll := &api.ExecRequest{Script: "kill -9 -1", User: "0", Workdir: "/", Unlogged: true, Background: true}
+	if res, err := c.Exec(ctx, killAll, client.Output{}); err == nil {
+		if err := h.awaitQuietly(ctx, c, res.Command); err != nil {
+			return err
+		}
+	}
 	if c.AutoRemove {
 		record, err := c.Get(ctx)
 		if err == nil && record.Ttl == nil {
@@ -143,12 +147,17 @@ type end struct {
 	fault error
 }
 
+// cannotRun returns the code for a command that could not be run, which Docker reports as a shell does.
+func cannotRun(why string) int32 {
+	if strings.HasSuffix(why, unix.ENOENT.Error()) {
+		return 127
+	}
+	return 126
+}
+
 func (c *container) endOf(res *client.Result, err error) end {
-	if api.KindOf(err) == api.Invalid { // it could not be run, which Docker reports as a shell does
-		if strings.HasSuffix(api.FailureOf(err).Message, unix.ENOENT.Error()) {
-			return end{code: 127}
-		}
-		return end{code: 126}
+	if api.KindOf(err) == api.Invalid {
+		return end{code: cannotRun(api.FailureOf(err).Message)}
 	}
 	// Docker has no limit unless one is asked for, so only then is a kill at ours the program's own doing.
 	if res.Exit != nil && (err == nil || api.KindOf(err) == api.OutOfMemory && c.Memory > 0) {
@@ -162,7 +171,15 @@ func (c *container) endOf(res *client.Result, err error) end {
 
 // await returns once a command has ended.
 func (c *container) await(ctx context.Context, command string) end {
-	return c.endOf(c.AttachFromNow(ctx, command, client.Output{Stdout: io.Discard, Stderr: io.Discard}))
+	return c.endOf(c.AttachFromNow(ctx, command, client.Output{Stdout: io.Discard, Stderr: io.Discard, Leaves: true}))
+}
+
+// awaitQuietly is await for a command whose end no client will hear of.
+func (h *Handler) awaitQuietly(ctx context.Context, c *container, command string) error {
+	return poll(ctx, func() (bool, error) {
+		running, err := h.running(ctx, c, command)
+		return running == nil, err
+	})
 }
 
 // awaitStart returns the entry of the main command, once there is one.
@@ -238,10 +255,12 @@ func (h *Handler) signalMain(ctx context.Context, c *container, signal int32) er
 		return err
 	}
 	// One that an exec has ended may be forgotten by now.
-	if err := c.Signal(ctx, c.mainKey(), signal); api.KindOf(err) != api.NotFound && (err != nil || signal != int32(unix.SIGKILL)) {
+	if err := c.SignalAlone(ctx, c.mainKey(), signal); api.KindOf(err) != api.NotFound && (err != nil || signal != int32(unix.SIGKILL)) {
 		return err
 	}
-	c.await(ctx, c.mainKey())
+	if err := h.awaitQuietly(ctx, c, c.mainKey()); err != nil {
+		return err
+	}
 	return h.endContainer(ctx, c)
 }
 
@@ -272,7 +291,7 @@ func (h *Handler) stop(w http.ResponseWriter, r *http.Request, c *container) err
 	}
 	patience, cancel := context.WithTimeout(ctx, time.Duration(seconds)*time.Second)
 	defer cancel()
-	c.await(patience, c.mainKey())
+	_ = h.awaitQuietly(patience, c, c.mainKey()) // the kill meets any failure again
 	return done(w, h.signalMain(ctx, c, int32(unix.SIGKILL)))
 }
 

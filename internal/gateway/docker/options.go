@@ -58,9 +58,14 @@ var unset = map[string]any{
 	"HostConfig.RestartPolicy.Name": "no", "HostConfig.MemorySwappiness": -1.0, "HostConfig.LogConfig.Type": "json-file",
 }
 
+const longestUnset = 64
+
 func isSet(path string, value any) bool {
 	switch value := value.(type) {
 	case object:
+		if len(path) > longestUnset { // or each level would keep a copy of all the names above it
+			path = ""
+		}
 		for name, inner := range value {
 			// Volumes and ports are sets, whose names are all that they say.
 			if isSet(path+"."+name, inner) || strings.Contains(name, "/") {

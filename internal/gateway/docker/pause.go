@@ -3,8 +3,8 @@ package docker
 import (
 	"context"
 	"net/http"
-	"slices"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 )
 
@@ -33,12 +33,13 @@ func (h *Handler) isPaused(ctx context.Context, c *container) (bool, error) {
 		return false, err
 	}
 	log, err := h.log(ctx, c)
-	for _, entry := range slices.Backward(log.GetEntries()) {
-		if entry.Command == pauseNote || entry.Command == unpauseNote {
-			return entry.Command == pauseNote, nil
+	var latest *api.LogEntry
+	for _, entry := range log.GetEntries() {
+		if (entry.Command == pauseNote || entry.Command == unpauseNote) && !entry.Started.AsTime().Before(latest.GetStarted().AsTime()) {
+			latest = entry
 		}
 	}
-	return false, err
+	return latest.GetCommand() == pauseNote, err
 }
 
 // unpausing is for a call that ends a pause.

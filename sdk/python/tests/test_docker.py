@@ -15,6 +15,7 @@ import docker
 import pytest
 from conftest import BINARY
 from docker.errors import APIError, ContainerError, ImageNotFound, NotFound
+from ports import reserve_address
 
 from forkyard import Client
 
@@ -88,6 +89,7 @@ def test_the_cli_copies_as_docker_does(container, tmp_path):
     cli("cp", tree, f"{container.id}:/srv")
     cli("cp", f"{tree}/.", f"{container.id}:/renamed")
     cli("cp", tree / "twin", f"{container.id}:/bin/one")  # /bin is a link
+    cli("cp", tree / "empty", f"{container.id}:/dev/shm/")
     for i, source in enumerate(["/srv/tree", "renamed/."]):
         cli("cp", f"{container.id}:{source}", back := tmp_path / str(i))
         subprocess.run(["diff", "-r", "--no-dereference", tree, back], check=True)
@@ -297,3 +299,104 @@ def test_any_gateway_knows_that_an_exec_could_not_run(engine, container, second_
     with Client() as yard:
         yard.sandbox(container.id).pause()
     assert [other.exec_inspect(one)["ExitCode"] for one in made] == [127, 126, 127, 126]
+
+
+def test_an_image_outlasts_its_name(engine, container):
+    """CN-3."""
+    name, ids = uuid.uuid4().hex, []
+    for turn in "012":
+        container.exec_run(["sh", "-c", f"printf {turn} >/turn"])
+        ids.append(container.commit(name).id)
+    cli("tag", "base", name)
+    assert [engine.containers.run(image, "cat /turn") for image in ids] == [b"0", b"1", b"2"]
+    cli("tag", ids[0], name)
+    assert [image.tags for image in engine.images.list() if image.id == ids[0]] == [[f"{name}:latest"]]
+    cli("rmi", name, *ids[1:])
+    assert not {image.id for image in engine.images.list()} & set(ids)
+
+
+def test_a_name_means_one_image_however_it_is_spelt(engine, container):
+    """CN-4."""
+    name = f"{reserve_address()}/{uuid.uuid4().hex}"
+    container.exec_run(["sh", "-c", "echo committed >/version"])
+    container.commit(name)
+    with Client() as yard:
+        yard.build_image(f"{name}:latest", None, dockerfile=f"FROM {name}:latest\nRUN echo built >>/version")
+    assert engine.containers.run(name, "cat /version") == b"committed\nbuilt\n"
+    cli("rmi", name)
+    with pytest.raises(ImageNotFound):
+        engine.images.get(name)
+
+
+def test_a_container_that_could_not_start_has_an_exit_code(engine):
+    """CN-9."""
+    container = engine.containers.create("base", "nothing")
+    with pytest.raises(APIError):
+        container.start()
+    assert cli("wait", container.id) == cli("inspect", "-f", "{{.State.ExitCode}}", container.id) == "127"
+
+
+@pytest.mark.parametrize(
+    ("main", "init", "command", "status"),
+    [
+        ("until [ -e /go ]; do sleep 0.05; done; kill -9 0", False, "touch /go", "exited"),
+        ("exec sleep 1h", True, "pkill -o -x 'sh|sleep'", "exited"),
+        ("sleep 1h; echo woken", False, "pkill -x sh", "running"),
+    ],
+)
+def test_only_a_signal_from_an_exec_is_outlived(engine, main, init, command, status):
+    """CN-6."""
+    container = engine.containers.run("base", ["sh", "-c", main], detach=True, init=init)
+    container.exec_run(command, detach=True)
+    with Client() as yard:
+        yard.sandbox(container.id).command(f"docker-{container.id}").wait()
+    container.reload()
+    assert container.status == status
+
+
+def test_a_stop_signals_the_main_process_alone(engine):
+    """CN-7."""
+    main = "trap '>/go' TERM; (>/up; until [ -e /go ]; do sleep 0.05; done; echo saved) & wait; wait"
+    container = engine.containers.run("base", ["sh", "-c", main], detach=True)
+    container.exec_run(["sh", "-c", "until [ -e /up ]; do sleep 0.05; done"])
+    container.stop(timeout=100)
+    assert (container.wait()["StatusCode"], container.logs()) == (0, b"saved\n")
+
+
+def test_a_caller_that_has_left_holds_nothing_up_and_a_part_is_no_log(engine):
+    """CN-8 and CN-13."""
+    main = "echo up; until [ -e /go ]; do sleep 0.05; done; head -c 50M /dev/zero"
+    container = engine.containers.run("base", ["sh", "-c", main], detach=True)
+    while not container.logs():
+        time.sleep(0.05)
+    container.exec_run("touch /go", detach=True)
+    while container.status in ("created", "running"):
+        time.sleep(0.05)
+        container.reload()
+    assert container.status == "exited"
+    with pytest.raises(APIError, match="no longer kept"):
+        container.logs(stream=True)
+
+
+def test_the_two_outputs_keep_their_order(engine):
+    """CN-5."""
+    main = "for n in 2 1 2 1; do echo $n >&$n; until rm /go 2>&-; do sleep 0.05; done; done"
+    container = engine.containers.run("base", ["sh", "-c", main], detach=True)
+    for lines in range(1, 5):
+        while container.logs().count(b"\n") < lines:
+            time.sleep(0.05)
+        container.exec_run("touch /go", detach=True)
+    assert container.logs() == b"2\n1\n2\n1\n"
+
+
+def test_a_start_that_is_held_outlasts_the_clients_timeout(engine, container):
+    """BA-7."""
+    made = engine.api.exec_create(container.id, "echo once")
+    with Client() as yard, ThreadPoolExecutor() as pool:
+        yard.sandbox(container.id).pause(hold=True)
+        begun = pool.submit(engine.api.exec_start, made, stream=True)
+        try:
+            output = begun.result(30)
+        finally:
+            yard.sandbox(container.id).resume()
+    assert b"".join(output) == b"once\n"

@@ -6,12 +6,14 @@ import json
 import os
 import signal
 
+import docker
 import e2b
 import pytest
 from conftest import BINARY
 from hosts import daemon_of
 
 import forkyard
+from forkyard._container import IDLE, Container, Trial
 
 # It outlasts the stall without a clock, and then fails for a reason of its own.
 SCRIPT = "touch /started; until [ -e /go ]; do sleep 0.02; done; echo done; exit 3"
@@ -145,3 +147,31 @@ async def test_a_fault_sticks_to_a_frameworks_rollout(cluster, yard, metadata):
         if "created_by" in metadata:  # whose scorers take any kind of timeout for the program's
             with pytest.raises(e2b.AuthenticationException):
                 await theirs.commands.run("true")
+
+
+async def test_dockers_pause_swallows_no_jobs_fault(cluster, yard, labels):
+    """CN-2."""
+    with contextlib.closing(docker.DockerClient(os.environ["FORKYARD_DOCKER_HOST"])) as engine:
+        container = engine.containers.run("base", "sleep 1h", detach=True, labels=labels)
+        container.exec_run(["sh", "-c", "touch /started; while :; do :; done"], detach=True)
+        await stall(cluster, yard.sandbox(container.id))
+        container.pause()
+        container.unpause()
+        with pytest.raises(ConnectionError):
+            container.exec_run("true")
+
+
+async def test_a_provider_counts_what_an_abandoned_command_lost_though_it_has_ended(cluster, labels, yard):
+    """CN-11."""
+    trial = Trial(Container(image="base", command=IDLE), labels)
+    await trial.start("abandoned", None, shared=False)
+    box = yard.sandbox(trial.box.id)
+    command = await box.start(SCRIPT)
+    await stall(cluster, box)
+    with pytest.raises(forkyard.Interrupted):
+        await command.wait()
+    trial._delays.abandoned.append(command.id)  # as if it were the trial's, and only the host had seen the fault
+    trial.note_timeout()
+    with pytest.raises(forkyard.Unavailable, match="held it up"):
+        await trial.exec("true")
+    await trial.stop()
