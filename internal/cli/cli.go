@@ -84,7 +84,7 @@ func Report(w io.Writer, err error) int {
 	if isRemote {
 		text = strings.Replace(text, remote.Error(), remote.Message(), 1) // the protocol's code adds nothing
 	}
-	fmt.Fprintln(w, "forkyard:", text)
+	printLines(w, "", "forkyard: "+text)
 	failed, ok := errors.AsType[clusterError](err)
 	if !ok {
 		return 1

@@ -116,7 +116,7 @@ func endOf(tail []byte, size uint64) string {
 	return string(tail)
 }
 
-// printLines drops control characters: the text comes from a sandbox, and must not be able to drive the terminal.
+// printLines drops control characters: the text may come from a sandbox or a registry, and must not be able to drive the terminal.
 func printLines(w io.Writer, prefix, text string) {
 	for line := range strings.Lines(text) {
 		fmt.Fprintln(w, prefix+strings.Map(func(r rune) rune {

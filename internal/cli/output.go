@@ -33,7 +33,9 @@ func terminal(stream any) (fd int, ok bool) {
 }
 
 // remark tells a person something that a script has no use for.
-func (s *session) remark(format string, args ...any) { fmt.Fprintf(s.err, format+"\n", args...) }
+func (s *session) remark(format string, args ...any) {
+	printLines(s.err, "", fmt.Sprintf(format+"\n", args...))
+}
 
 func (s *session) warn(sandbox, text string) { s.remark("warning: %s: %q", sandbox, text) }
 

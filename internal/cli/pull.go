@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -76,7 +75,7 @@ func pullImages(ctx context.Context, s *session, references []string, login clie
 		return err
 	}
 	for _, failure := range failures {
-		fmt.Fprintln(s.err, api.FailureOf(failure).Message)
+		s.remark("%s", api.FailureOf(failure).Message)
 	}
 	return api.Errorf(api.KindOf(failures[0]), "%d of %d images were not pulled", len(references)-len(images), len(references))
 }

@@ -17,3 +17,8 @@ fails 1 "image build" forkyard image import task/Dockerfile
 fails 1 "unknown command" forkyard image biuld .
 is "$(forkyard --help)" "*Sandboxes:*create*exec*Snapshots and images:*Operating a cluster:*Running a cluster:*up*"
 is "$(curl -sL --noproxy '*' "$FORKYARD_URL")" "*<title>Forkyard*"
+
+# GD-10: an error cannot drive the terminal.
+box=$(forkyard create)
+fails 1 "/a]0;b: no such file" forkyard cp "$box:/a"$'\e]0;b\a' here
+forkyard rm "$box"

@@ -90,6 +90,7 @@ async def test_bash_keeps_attributes_and_options(yard, labels):
         ("export -n HOME GIVEN", "printenv HOME GIVEN; echo $HOME $GIVEN", "/root 1"),
         ("set +B -e; shopt -u sourcepath", "shopt -q sourcepath || echo {a,b} $-", "{a,b} ehc"),
         ("shopt -s nocasematch; uid=5 BASH_LIB=6", "[[ a = A ]] && echo $uid $BASH_LIB", "5 6"),
+        ("f() { cat <<E\nf\nE\n}; readonly IFS; command() { :; }; set -T; trap 'echo x' DEBUG", "f", "f"),
         ("echo() { :; }; printf() { :; }; cd /tmp", "pwd", "/tmp"),
         ("f() { cat <<E | tr a b\na $1\nE\n}; set -a", "f *-none", "b *-none"),
     ]:
@@ -139,3 +140,20 @@ async def test_scripts_take_turns_and_an_abandoned_one_undoes_nothing(box):
     await box.write("/go", "")
     assert "has not kept" in (await box.command("left").wait()).stderr
     assert await said(box.shell(), "echo $PWD $A") == "/usr 4\n"
+
+
+async def test_a_printed_log_cannot_drive_the_terminal(box):
+    """GD-10."""
+    await box.shell().run(r"printf '\e[2J'")
+    assert str(await box.log()).endswith("| [2J")
+
+
+async def test_a_script_keeps_its_turn_through_a_pause(box):
+    """BA-3."""
+    first = asyncio.ensure_future(box.shell().run("touch /began; until [ -e /go ]; do sleep 0.05; done; A=1"))
+    await box.exec("until [ -e /began ]; do sleep 0.05; done")
+    await box.pause()
+    second = asyncio.ensure_future(said(box.shell(user="0"), "echo $A"))
+    await asyncio.wait([second], timeout=1)
+    await box.write("/go", "")
+    assert ((await first).stderr, await second) == ("", "1\n")

@@ -6,6 +6,9 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal
 
+#: A sandbox's text must not be able to drive a terminal.
+_NO_CONTROLS = dict.fromkeys({*range(32), *range(127, 160)} - {ord("\t")})
+
 
 @dataclass(frozen=True)
 class Saved:
@@ -285,7 +288,9 @@ class LogEntry:
             outcome += f", stalled for {self.result.stalled:.3f}s"
         parts = ("$ ", self.command), ("| ", self.result.stdout), ("! ", self.result.stderr)
         notes = ("", self.error), ("", self.result.hint)
-        lines = [f"  {mark}{line}" for mark, text in parts + notes for line in text.splitlines()]
+        lines = [
+            f"  {mark}{line.translate(_NO_CONTROLS)}" for mark, text in parts + notes for line in text.splitlines()
+        ]
         return "\n".join([f"{self.started:%Y-%m-%d %H:%M:%S}Z  {outcome}", *lines])
 
 
