@@ -87,3 +87,9 @@ async def test_an_upload_fails_for_a_directory_that_it_cannot_read(box):
                 await box.upload(top, "/task")
         finally:
             os.seteuid(0)
+
+
+async def test_a_link_that_stays_inside_is_kept_however_it_is_spelt(box, tmp_path):
+    """CN-16."""
+    await box.exec("mkdir -p /out/bin; cd /out/bin; ln -s .//../answer in; ln -s ./.././../answer out")
+    assert await box.download("/out", tmp_path) == ["/out/bin/out"]

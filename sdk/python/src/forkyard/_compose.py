@@ -16,8 +16,14 @@ from ._container import Container, Healthcheck, Unsupported
 
 #: These change nothing that a program in the container can see, or that a sandbox does not have anyway.
 _HARMLESS = {
-    *("container_name", "expose", "init", "labels", "mem_reservation", "ports", "pull_policy", "restart"),
-    *("stdin_open", "stop_grace_period", "tty"),
+    "container_name",
+    "expose",
+    "init",
+    "labels",
+    "mem_reservation",
+    "ports",
+    "pull_policy",
+    "stop_grace_period",
 }
 _VARIABLE = re.compile(r"\$(?:(\$)|(\w+)|\{(\w+)(?:(:?-)([^${}]*))?\}|(\{))")
 _ASSIGNMENT = re.compile(r"""(?:export +)?([\w.-]+) *= *(?:'([^'\\]*)'|"([^"\\$]*)"|(?!['"])([^$]*?))(?: +#.*)?""")
@@ -91,6 +97,9 @@ def apply(compose: Mapping[str, Any], directory: Path, variables: Mapping[str, s
         memory_mb=(memory and _megabytes(str(memory))) or container.memory_mb,
         healthcheck=_healthcheck(service.pop("healthcheck", {})) or container.healthcheck,
         network=network,
+        tty=_is_set(service.pop("tty", False)),
+        stdin_open=_is_set(service.pop("stdin_open", False)),
+        restarts=_is_set(service.pop("restart", False)),
     )
     _check_used({key: service[key] for key in service.keys() - _HARMLESS}, f"the service {name}")
     return container

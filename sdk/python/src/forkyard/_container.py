@@ -7,7 +7,8 @@ Invariants:
 - An ENTRYPOINT runs before the snapshot only if a health check says when it is ready. A fork cuts connections with
   the outside, so one that was caught in the middle of a download would fail in every trial.
 - After one fault of the cluster, every call on that trial raises it. An agent that catches it cannot get a score.
-- A limit that the task has not set is ours, so meeting it is such a fault.
+- A limit that the task has not set is ours, so meeting it is such a fault. One that a task cannot set goes with
+  its limit on memory, or an agent could always escape its score.
 """
 
 from __future__ import annotations
@@ -107,6 +108,10 @@ class Container:
     disk_mb: int | None = None
     network: Egress = False
     services: Mapping[str, str] = field(default_factory=dict)
+    tty: bool = False
+    stdin_open: bool = False
+    #: This is refused, unless the container only idles.
+    restarts: bool = False
     #: This takes the place of the image's, and turns that off if it has no script. The task's comes after either.
     healthcheck: Healthcheck | None = None
     task_healthcheck: Healthcheck | None = None
@@ -267,11 +272,17 @@ class Trial:
         self._made_ns = int(info.saved.at.timestamp() * 1e9) if info.saved.at else 0
         own = Healthcheck(shlex.join(image.health_check), image.health_timeout_ms / 1e3, image.health_patience_ms / 1e3)
         checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
-        return [] if _IDLING.fullmatch(" ".join(argv)) else argv, checks
+        if not argv or _IDLING.fullmatch(" ".join(argv)):
+            return [], checks
+        if c.restarts:
+            raise Unsupported("`restart` for a container that runs a command of its own")
+        return argv, checks
 
     async def _run_entrypoint(self, argv: list[str]) -> AsyncCommand:
         """Docker has no limit on a container's log. Only the end of it is kept."""
-        return await self.box._start(_command(argv) | {"env": dict(self.container.env), "maxOutput": 1 << 62})
+        c = self.container
+        request = _command(argv) | {"env": dict(c.env), "maxOutput": 1 << 62, "keepStdin": c.stdin_open}
+        return await self.box._start(request | ({"pty": {}} if c.tty else {}))
 
     async def _start_unchecked(self, argv: list[str]) -> None:
         """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
@@ -322,6 +333,8 @@ class Trial:
             except LimitExceeded as error:
                 if "no space left" in str(error) and self.container.disk_mb is None:
                     raise _unasked("disk", error) from error
+                if self.container.memory_mb is not None:
+                    raise
                 if "bytes of output" in str(error) and not max_output:
                     raise _unasked("output", error) from error
                 if "processes" in str(error):
@@ -441,7 +454,7 @@ class Trial:
         """Docker has none, so what a trial gives after it has met one says nothing about it."""
         if result.oom_kills and self.container.memory_mb is None:
             raise _unasked("memory", "a process was killed")
-        if "processes and threads" in result.hint:
+        if "processes and threads" in result.hint and self.container.memory_mb is None:
             raise _unasked("processes", "a fork was refused")
         if self.container.disk_mb is None:
             info = await self.box.info()

@@ -290,14 +290,14 @@ async def real_path(box: AsyncSandbox, path: str) -> str:
     while rest and links < 40:
         parent, done = done, posixpath.normpath(posixpath.join(done, rest.pop(0)))
         with contextlib.suppress(NotFound):
-            if len(done) > len(parent) and (link := (await box.stat(done)).link):
+            if len(done) > len(parent) and done != "/dev" and (link := (await box.stat(done)).link):
                 done, rest, links = "/" if link.startswith("/") else parent, link.split("/") + rest, links + 1
     return posixpath.join(done, *rest)
 
 
 def _stays_inside(target: str, depth: int) -> bool:
     """A link that first goes up, and then only down, cannot be led out by another link that does the same."""
-    parts = target.split("/")
+    parts = [part for part in target.split("/") if part not in ("", ".")]
     ups = parts.count("..")
     return not target.startswith("/") and _NOT_UTF8 not in target and ups <= depth and parts[:ups] == [".."] * ups
 

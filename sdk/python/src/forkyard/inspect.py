@@ -8,6 +8,7 @@ import os
 import traceback
 import uuid
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Literal, overload
 
@@ -193,7 +194,8 @@ def _container(config: SandboxEnvironmentConfigType | None, variables: Mapping[s
     container = _compose.apply(compose, directory, variables, Container(network=True))
     if not (container.image or container.dockerfile):
         raise Unsupported("a service with neither `image` nor `build`")
-    return container
+    # A compose file cannot limit the disk, so the default one counts as set with its memory.
+    return replace(container, disk_mb=0) if container.memory_mb else container
 
 
 def _bytes(data: str | bytes | None) -> bytes:

@@ -101,9 +101,18 @@ services:
         "services: {default: {image: base, cap_add: [SYS_ADMIN], volumes: ['/a:/b']}}": "`cap_add`, `volumes`",
         "services: {default: {image: base, network_mode: host}}": "`network_mode`",
         "services: {default: {image: '${UNSET}'}}": "unset",
+        "services: {default: {image: base, command: python3 -m http.server, restart: always}}": "`restart`",  # CN-16
     }.items():
         with pytest.raises(ValueError, match=named):
             await start(tmp_path, compose)
+
+
+async def test_a_container_has_its_console(tmp_path):
+    """CN-16."""
+    service = "image: base, tty: true, stdin_open: true, command: sh -c 'tty && cat'"
+    check = "healthcheck: {test: pidof cat, retries: 1, interval: 1s}"
+    sandboxes = await start(tmp_path, f"services: {{default: {{{service}, {check}}}}}")
+    await Provider.sample_cleanup("checks", None, sandboxes, False)
 
 
 async def test_another_process_finds_only_the_prepared_snapshot(tmp_path):

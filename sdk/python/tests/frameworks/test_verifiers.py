@@ -141,6 +141,12 @@ async def test_a_limit_that_the_task_has_not_set_is_not_scored(limit, script):
                 await runtime.run(argv, {})
 
 
+async def test_a_task_that_sets_its_limits_leaves_no_way_out():
+    """BA-8."""
+    async with provision_runtime(ForkyardConfig(memory=1, disk=1)) as runtime:
+        assert (await runtime.run(["yes"], {})).exit_code == 137
+
+
 def test_rules_that_it_cannot_keep_are_refused():
     for rules in {"block": ["example.org"]}, {"allow": ["https://example.org"]}, {"allow": ["example.org:443"]}:
         with pytest.raises(ValueError, match="Forkyard does not support"):

@@ -1,0 +1,13 @@
+# The providers passed over `restart`, `tty` and some links
+
+**Id.** CN-16. **Found** by the independent check of afa1f0ce.
+
+**How it showed.** Right solutions got 0: a server was not restarted, one that read its console exited, and the link `./../answer` did not reach a separate verifier.
+
+**Cause.** Three settings were listed as harmless, and `download` took `.` for a step down.
+
+**Fix.** `tty` and `stdin_open` are honoured. `restart` is refused by name, unless the container only idles. `download` passes over `.` and empty parts.
+
+**Cost.** A task with `restart` and a server no longer runs. Hard links still arrive as copies, and absolute links are still left out.
+
+**Test.** `test_a_container_has_its_console` and `test_compose`, in `test_inspect.py`, and `test_a_link_that_stays_inside_is_kept_however_it_is_spelt`, in `test_download.py`.
