@@ -27,9 +27,10 @@ type AddFunc func(h *tar.Header, content io.Reader) error
 
 // WriteArchive unpacks the entries that fill adds, in their order. A host of an older release makes it Incompatible.
 func (s *Sandbox) WriteArchive(ctx context.Context, to Place, fill func(AddFunc) error) error {
-	w := &archiveWriter{send: func(piece []byte) error {
-		_, err := guestCall(ctx, s, s.client.Guest.WriteArchive, &api.WriteArchiveRequest{
-			Target: s.Target(), Path: []byte(to.Path), Tar: piece, User: to.User, KeepOwners: to.KeepOwners, Links: to.Links,
+	var last *api.GuestResponse
+	w := &archiveWriter{send: func(piece []byte) (err error) {
+		last, err = guestCall(ctx, s, s.client.Guest.WriteArchive, &api.WriteArchiveRequest{
+			Target: s.targetAfter(last), Path: []byte(to.Path), Tar: piece, User: to.User, KeepOwners: to.KeepOwners, Links: to.Links,
 		})
 		return api.OlderRelease(err)
 	}}

@@ -75,6 +75,7 @@ type File struct {
 // UploadFile is Upload with an owner and metadata.
 func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error {
 	path, raw := api.SplitPath(file.Path)
+	var last *api.GuestResponse
 	for offset := uint64(0); ; {
 		var piece bytes.Buffer
 		n, err := io.CopyN(&piece, r, writeSize)
@@ -83,10 +84,10 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 		}
 		if n > 0 || offset == 0 {
 			req := &api.WriteFileRequest{
-				Target: s.Target(), Path: path, RawPath: raw, User: file.User, Mode: file.Mode, Metadata: file.Metadata,
+				Target: s.targetAfter(last), Path: path, RawPath: raw, User: file.User, Mode: file.Mode, Metadata: file.Metadata,
 				Data: piece.Bytes(), Offset: offset, Keep: offset > 0, Chown: file.Chown,
 			}
-			if _, err := guestCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
+			if last, err = guestCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
 				return err
 			}
 		}

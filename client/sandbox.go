@@ -56,6 +56,13 @@ func (s *Sandbox) Target() *api.Target {
 	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load()}
 }
 
+// targetAfter opens the next call of an operation in pieces, which must find the state that the last one did. last may be nil.
+func (s *Sandbox) targetAfter(last *api.GuestResponse) *api.Target {
+	target := s.Target()
+	target.Generation = cmp.Or(last.GetGeneration(), target.Generation)
+	return target
+}
+
 // BeImpatient makes the handle's calls fail with api.Interrupted once they have waited a second for somebody else to resume the sandbox.
 func (s *Sandbox) BeImpatient() { s.impatient.Store(true) }
 

@@ -36,6 +36,8 @@ type Options struct {
 	Queue  time.Duration // how long to wait for room before being refused
 	// OrFilesOnly has a fork start with the files alone, if the processes cannot be restored.
 	OrFilesOnly bool
+	// BuildStep is as in api.ForkRequest, and only for the image builder.
+	BuildStep bool
 }
 
 // only returns the one optional argument of a call.
@@ -73,6 +75,7 @@ func (s *Snapshot) Fork(ctx context.Context, n int, options ...Options) ([]*Sand
 func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*Sandbox, error) {
 	req.Key, req.Spec, req.Labels, req.Host, req.Grafts = cmp.Or(o.Key, NewKey()), o.Spec, o.Labels, o.Host, o.Grafts
 	req.Ttl, req.Queue, req.OrFilesOnly = duration(o.TTL), duration(o.Queue), o.OrFilesOnly
+	req.OwnKey, req.BuildStep = o.Key != "", o.BuildStep
 	var res *api.ForkResponse
 	undecided := false
 	err := c.retry(ctx, func(func()) (err error) {

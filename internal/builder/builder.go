@@ -232,6 +232,7 @@ func (b *Builder) findCached(ctx context.Context, key string) (string, error) {
 func (b *Builder) withSandbox(ctx context.Context, from Layer, options client.Options, use func(*client.Sandbox) error) error {
 	options.TTL = sandboxLife
 	options.Queue = queueFor
+	options.BuildStep = true
 	box, err := b.fork(ctx, from, options)
 	if err != nil {
 		return err

@@ -123,10 +123,13 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	from.wish.limits, from.wish.orFilesOnly = spec.GetLimits(), req.OrFilesOnly
 	err = g.reserve(ctx, req.Key, groups, from.wish, deadline)
 	timing.QueueUs += lap(&began)
-	repeated := false
+	repeated, first := false, uint64(0)
+	if err == nil {
+		first, err = g.firstGeneration(ctx, req) // a restore from here on ends those hosts, and so fails the fork
+	}
 	if err == nil {
 		for i := range children {
-			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration(), Starting: true}
+			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration(), Starting: true, Generation: first}
 		}
 		children, repeated, err = g.ledger.Fork(ctx, req.Key, from.record, children)
 		timing.EtcdUs += lap(&began)
@@ -312,39 +315,16 @@ func eachGroup(groups []*group, fn func(*group) error) error {
 	return all.Wait()
 }
 
-// regroup finds where the children of an earlier try are now, keeping their order.
-func (g *Gateway) regroup(ctx context.Context, req *api.ForkRequest, children []*ledger.Sandbox) (groups []*group, _ ledger.Try, err error) {
-	try, stands, err := g.ledger.RetryFork(ctx, req.Key)
-	if err != nil {
-		return nil, 0, err
-	}
-	if !stands || !slices.ContainsFunc(children, func(child *ledger.Sandbox) bool { return !child.Destroyed }) {
-		return nil, 0, api.Errorf(api.NotFound, "an earlier try with this key failed, or its sandboxes have been destroyed since")
-	}
-	for _, child := range children {
-		owner, err := g.members.Owner(ctx, child)
-		if err != nil {
-			return nil, 0, err
-		}
-		p, _ := g.hostOf(child, owner) // without a host there is nothing to start
-		if child.Failed != nil || child.Epoch > 1 || child.Generation > 1 {
-			p = nil // it has begun a life of its own, whose troubles must not end its siblings
-		}
-		if n := len(groups); n == 0 || groups[n-1].peer != p {
-			groups = append(groups, &group{peer: p, elsewhere: req.Host == "" && g.othersHaveTheStore(child.Needs, owner.Name)})
-		}
-		last := groups[len(groups)-1]
-		last.children = append(last.children, child)
-	}
-	return groups, try, nil
-}
-
 // start takes a fork's last step. If a child can never start, none is kept.
 func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Try, groups []*group, deadline time.Time, timing *api.Timing) (*api.ForkResponse, error) {
+	first, err := g.firstGeneration(ctx, req)
+	if err != nil {
+		return nil, err
+	}
 	var mu sync.Mutex
 	var slowest *api.Timing
 	moved, generations := map[string]bool{}, map[string]uint64{}
-	err := eachGroup(groups, func(group *group) error {
+	err = eachGroup(groups, func(group *group) error {
 		return group.peer.do(ctx, func(ctx context.Context, p *peer) error {
 			res, err := p.host.Start(ctx, &api.StartRequest{
 				Reservation: group.reservation, Ids: idsOf(group.children), Shared: len(groups) >= sharedAbove, Elsewhere: group.elsewhere,
@@ -389,7 +369,11 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 	res := &api.ForkResponse{Timing: timing}
 	for _, child := range children {
 		owner, _ := g.members.Get(child.Incarnation)
-		child.Generation = max(child.Generation, generations[child.ID]) // it has risen if the child has its files alone
+		if req.OrFilesOnly && child.Epoch == 1 && child.LastKey == "" { // then it has risen only if the child has its files alone
+			child.Generation = min(max(child.Generation, generations[child.ID]), first+1)
+		} else if try > 0 { // whatever has happened since is news to the caller
+			child.Generation = first
+		}
 		res.Sandboxes = append(res.Sandboxes, child.API(owner))
 	}
 	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {

@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"net/netip"
 	"slices"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
-	"github.com/forkyard/forkyard/internal/builder"
 )
 
 // yard returns the Yard service under the operator's rules.
@@ -24,7 +24,7 @@ func (g *Gateway) yard() apiconnect.YardHandler {
 type listedEgressOnly struct{ *Gateway }
 
 func (g listedEgressOnly) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResponse, error) {
-	if req.Labels[builder.LabelStep] != "" {
+	if req.BuildStep {
 		return g.Gateway.Fork(ctx, req)
 	}
 	network := req.Spec.GetNetwork()
@@ -48,9 +48,24 @@ func (g listedEgressOnly) Update(ctx context.Context, req *api.UpdateRequest) (*
 	return g.Gateway.Update(ctx, req)
 }
 
+// A list that covers openShare of one of addressSpaces names no task's needs.
+const openShare = 1.0 / 8
+
+var addressSpaces = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::ffff:0:0/96"), netip.MustParsePrefix("2000::/3")}
+
+// shareOf returns how much of all the ranges add up to.
+func shareOf(all netip.Prefix, ranges []netip.Prefix) (share float64) {
+	for _, r := range ranges {
+		if r.Overlaps(all) {
+			share += math.Ldexp(1, all.Bits()-r.Bits())
+		}
+	}
+	return share
+}
+
 func checkNotOpen(network *api.Network) error {
 	ranges, _, err := network.Parse()
-	if slices.ContainsFunc(ranges, func(r netip.Prefix) bool { return r.Bits() == 0 }) {
+	if slices.ContainsFunc(addressSpaces, func(all netip.Prefix) bool { return shareOf(all, ranges) >= openShare }) {
 		return invalid("this cluster forbids open egress: close the sandbox's network, or list what it needs. " +
 			"With E2B's SDKs that is allow_internet_access=False, and allow_out")
 	}

@@ -45,6 +45,8 @@ type instance struct {
 	// began is the record that it started from. It never changes.
 	began   *ledger.Sandbox
 	unwatch func() bool
+	// filesOnly says that it has left out the processes of that record's state. It is guarded by its box.
+	filesOnly bool
 	// at is its place in Host.all, and is guarded by Host.mu.
 	at int
 	// unexplained says that a pause has failed to capture it, although etcd, the store and the disk were well.
@@ -259,7 +261,9 @@ func (b *box) cannotRestore(err error) bool {
 // salvageLocked has a sandbox of ours whose processes cannot be restored go on without them, in a new generation. Its saved
 // state is left alone, and after an error so is all else.
 func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error) {
-	root, options := b.record.Root, startOptions(b.record)
+	raised := *b.record
+	raised.Generation++
+	root, options := b.record.Root, h.bequeathing(&raised)
 	if err := h.checkStillStored(ctx, root); err != nil {
 		return err
 	}
@@ -288,6 +292,7 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 	h.endLocked(b)
 	h.witnessSoon(ctx, b.record.Rev)
 	h.installLocked(b, started)
+	b.live.Load().filesOnly = true
 	return nil
 }
 

@@ -122,7 +122,10 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		end.Timing = phase.Report(ctx, end.Timing)
 		end.Timing.QueueUs += queued.Microseconds()
 		if req.Snapshot && err == nil {
-			target := &api.Target{Sandbox: req.Target.Sandbox, Generation: in.began.Generation, Key: req.Target.Key}
+			target := &api.Target{Sandbox: req.Target.Sandbox, Generation: in.began.Generation}
+			if target.Key, err = in.Commands().SnapshotKey(req.Target.Key); err != nil {
+				return err
+			}
 			if end.Snapshot, err = g.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: target}); err != nil {
 				return err
 			}

@@ -101,6 +101,8 @@ type Host struct {
 	resuming  *semaphore.Weighted
 	batches   batches
 	witnesses witnesses
+	// salvaging is under way until the files of the last daemon are dealt with.
+	salvaging sync.WaitGroup
 	term      term
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
@@ -187,7 +189,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.pastLogs.Run(h.life)
 	go h.keepWitnesses()
 	go h.witnessSaves()
-	go h.inherit()                     // only now, so that whoever hears of a loss finds this host to resume on
+	h.salvaging.Go(h.inherit)          // only now, so that whoever hears of a loss finds this host to resume on
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
 	}

@@ -48,6 +48,7 @@ func passes(kind api.Failure_Kind) bool { return kind == api.Unavailable || kind
 func (h *Host) leave() error {
 	h.runtime.WaitForStore()
 	err := h.saveAll()
+	h.salvaging.Wait()
 	if h.life.Err() != nil {
 		return errors.Join(err, context.Cause(h.life))
 	}

@@ -62,7 +62,7 @@ type Fence interface {
 type Runtime interface {
 	Start(context.Context, snapshot.Root, sandbox.Options) (Life, error)
 	Alone(context.Context) (_ context.Context, done func(), err error)
-	CaptureRemains(ctx context.Context, layer *os.File, note []byte) (*sandbox.Capture, error)
+	CaptureRemains(ctx context.Context, layer, keys *os.File, note []byte) (*sandbox.Capture, error)
 	TryGraft(ctx context.Context, grafted, onto snapshot.Root, state []byte, limits *api.Limits) error
 	CheckReadable(context.Context, snapshot.Root) error
 	Class() string
@@ -116,6 +116,7 @@ type Commands interface {
 	AwaitWith(ctx context.Context, body *[]byte, wait func() error) error
 	Exec(context.Context, *api.ExecRequest, func(*api.ExecEvent) error) error
 	HasStarted(key string) bool
+	SnapshotKey(command string) (string, error)
 	Input(context.Context, *api.InputRequest) error
 	ListCommands(context.Context) ([]*api.CommandInfo, error)
 	ListEnded() []*api.CommandInfo

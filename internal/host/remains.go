@@ -17,6 +17,7 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -27,16 +28,72 @@ import (
 const (
 	salvagesAtOnce = 4
 	// salvagePatience is how long the files may take up the host's disk.
-	salvagePatience = 10 * time.Minute
+	salvagePatience     = 10 * time.Minute
+	longestSalvageRetry = 15 * time.Second
+	// mostHeirs is how many daemons get the same files, in case those are why they crash.
+	mostHeirs = 4
 )
 
 // A bequest names the run of a sandbox that some files are from.
 type bequest struct {
 	ID                string
 	Epoch, Generation uint64
-	Remains           json.RawMessage
+	// Remains is empty for that run's keys.
+	Remains json.RawMessage `json:",omitempty"`
+	// Heirs counts the daemons that have had it.
+	Heirs int
 
-	layer *os.File
+	layer, keys *os.File
+	// release gives up both, also for later daemons.
+	release func()
+}
+
+// takeBequests joins each layer with its keys, and leaves all to the next daemon in turn, in case this one ends too soon.
+func (h *Host) takeBequests() (layers []bequest) {
+	type run struct {
+		id                string
+		epoch, generation uint64
+	}
+	keys := map[run]bequest{}
+	for _, left := range h.given.Lineage.Bequests {
+		b, revoke := bequest{layer: left.File}, func() {}
+		_ = json.Unmarshal(left.Note, &b) // we wrote it
+		if b.Heirs++; b.Heirs < mostHeirs {
+			if undo, err := h.bequeath(int(left.File.Fd()), b); err == nil {
+				revoke = undo
+			}
+		}
+		b.release = func() {
+			if h.life.Err() == nil {
+				revoke()
+			}
+			_ = left.File.Close() // it was only read
+		}
+		if len(b.Remains) == 0 {
+			keys[run{b.ID, b.Epoch, b.Generation}] = b
+		} else {
+			layers = append(layers, b)
+		}
+	}
+	for i, b := range layers {
+		of := run{b.ID, b.Epoch, b.Generation}
+		if its, ok := keys[of]; ok {
+			layers[i].keys, layers[i].release = its.layer, func() { b.release(); its.release() }
+			delete(keys, of)
+		}
+	}
+	for _, b := range keys {
+		b.release()
+	}
+	return layers
+}
+
+func (h *Host) bequeath(fd int, b bequest) (revoke func(), err error) {
+	note, err := json.Marshal(b)
+	if err != nil {
+		return nil, err
+	}
+	return h.given.Keeper.Bequeath(fd, note)
 }
 
 func (b bequest) isOf(record *ledger.Sandbox) bool {
@@ -48,40 +105,33 @@ func (h *Host) bequeathing(record *ledger.Sandbox) sandbox.Options {
 	options, b := startOptions(record), bequest{ID: record.ID, Epoch: record.Epoch, Generation: record.Generation}
 	if h.ledger.Level() >= level.Two {
 		options.Bequeath = func(fd int, remains []byte) (func(), error) {
+			b := b
 			b.Remains = remains
-			note, err := json.Marshal(b)
-			if err != nil {
-				return nil, err
-			}
-			return h.given.Keeper.Bequeath(fd, note)
+			return h.bequeath(fd, b)
 		}
 	}
 	return options
 }
 
 func (h *Host) inherit() {
-	bequests, err := h.succeed(h.life)
+	left := h.takeBequests()
+	worthSaving, err := h.succeed(h.life, left)
 	if err != nil {
 		slog.Warn("cannot retire the last incarnation; a janitor will fence it", "error", err)
+		worthSaving = left // which releases them
 	}
-	h.salvageAll(bequests)
-	for _, left := range h.given.Lineage.Bequests {
-		_ = left.File.Close() // most are closed already
-	}
+	h.salvageAll(worthSaving)
 }
 
 // succeed retires the last incarnation of this warden, if there is one. It returns the files to salvage.
-func (h *Host) succeed(ctx context.Context) (worthSaving []bequest, err error) {
+func (h *Host) succeed(ctx context.Context, bequests []bequest) (worthSaving []bequest, err error) {
 	last := ledger.IncarnationID(h.given.Lineage.Succeed(string(h.self.ID)))
 	if last == "" {
 		return nil, nil
 	}
-	bequests, ids := make([]bequest, len(h.given.Lineage.Bequests)), make([]string, len(h.given.Lineage.Bequests))
-	for i, left := range h.given.Lineage.Bequests {
-		if err := json.Unmarshal(left.Note, &bequests[i]); err != nil {
-			return nil, err
-		}
-		bequests[i].layer, ids[i] = left.File, bequests[i].ID
+	ids := make([]string, len(bequests))
+	for i, b := range bequests {
+		ids[i] = b.ID
 	}
 	records, err := h.ledger.GetSandboxes(ctx, ids)
 	if err != nil {
@@ -90,11 +140,14 @@ func (h *Host) succeed(ctx context.Context) (worthSaving []bequest, err error) {
 	// In its name and before it retires, so that nobody hears of a loss and not of its salvage.
 	var commits, again []ledger.Commit
 	for i, record := range records {
-		if !bequests[i].isOf(record) || record.Incarnation != last || record.Failed != nil {
-			go bequests[i].layer.Close()
+		switch ours := bequests[i].isOf(record); {
+		case ours && record.Failed.GetSalvage().GetBy() != "": // an earlier daemon has not finished
+		case ours && record.Failed == nil && record.Incarnation == last:
+			record.Failed = &api.Failure{Kind: api.SandboxLost, Message: "its host has started afresh"}
+		default:
+			go bequests[i].release()
 			continue
 		}
-		record.Failed = &api.Failure{Kind: api.SandboxLost, Message: "its host has started afresh"}
 		record.NoteSalvage(&api.Salvage{By: string(h.self.ID)}, snapshot.Root{})
 		commits = append(commits, ledger.Commit{By: &ledger.Incarnation{ID: last}, Put: []ledger.Record{record}})
 		worthSaving = append(worthSaving, bequests[i])
@@ -118,7 +171,7 @@ func (h *Host) salvageAll(bequests []bequest) {
 	all.SetLimit(salvagesAtOnce)
 	for _, b := range bequests {
 		all.Go(func() error {
-			defer b.layer.Close()
+			defer b.release()
 			if err := panics.Catch(func() error { return h.salvage(ctx, b) }); err != nil && !errors.Is(err, errMoved) {
 				slog.Warn("a sandbox's files were not salvaged", "sandbox", b.ID, "error", err)
 				return h.endSalvage(b, &api.Salvage{Failure: failureOf(err).Message}, snapshot.Root{}, pack.UploadID{})
@@ -127,6 +180,17 @@ func (h *Host) salvageAll(bequests []bequest) {
 		})
 	}
 	_ = all.Wait() // a salvage that stays open ends with this incarnation
+}
+
+// patiently waits out what can pass, such as an outage or a lack of room.
+func (b bequest) patiently(ctx context.Context, step func() error) error {
+	for delay := time.Second; ; delay = min(2*delay, longestSalvageRetry) {
+		err := step()
+		if !passes(failureOf(err).GetKind()) || !sleep(ctx, delay) {
+			return err
+		}
+		slog.Warn("a sandbox's files are not salvaged yet; trying again", "sandbox", b.ID, "error", err)
+	}
 }
 
 // awaitingSalvage returns b's record, or errMoved if that has been resumed or destroyed.
@@ -139,15 +203,30 @@ func (h *Host) awaitingSalvage(ctx context.Context, b bequest) (*ledger.Sandbox,
 }
 
 func (h *Host) salvage(ctx context.Context, b bequest) error {
-	record, err := h.awaitingSalvage(ctx, b)
-	if err = cmp.Or(err, h.snapshotRefusal()); err != nil {
+	var capture *sandbox.Capture
+	err := b.patiently(ctx, func() (err error) {
+		if _, err = h.awaitingSalvage(ctx, b); err != nil {
+			return err
+		}
+		began := time.Now().Add(-2 * stall.Interval) // a Status is that old at most
+		capture, err = h.runtime.CaptureRemains(ctx, b.layer, b.keys, b.Remains)
+		if failure := failureOf(err); failure.GetKind() == api.Unavailable && !h.troubledSince(began) { // then the files are the cause
+			return api.Errorf(api.Uncapturable, "%s", failure.Message)
+		}
 		return err
-	}
-	capture, err := h.runtime.CaptureRemains(ctx, b.layer, b.Remains)
+	})
 	if err != nil {
 		return err
 	}
 	defer capture.Release()
+	return b.patiently(ctx, func() error { return h.storeSalvage(ctx, b, capture) })
+}
+
+func (h *Host) storeSalvage(ctx context.Context, b bequest, capture *sandbox.Capture) error {
+	record, err := h.awaitingSalvage(ctx, b)
+	if err = cmp.Or(err, h.snapshotRefusal()); err != nil {
+		return err
+	}
 	if h.self.NeedsReservations() || h.reservedAsOf.Load() == nil {
 		if err := h.awaitReserved(ctx); err != nil {
 			return err

@@ -126,8 +126,8 @@ func (h *Host) checkRollback(ctx context.Context, b *box, req *api.RollbackReque
 	if err = h.checkStillStored(ctx, snap.Root); err == nil {
 		_, err = snapshot.OpenGuarded(ctx, h.chunks, snap.Root, func() error { return errors.ErrUnsupported }) // a large state is not read twice
 	}
-	// It needs no trial of what it has itself started from.
-	if in := b.live.Load(); in != nil && !req.Force && !in.began.Root.Equal(snap.Root) && (err == nil || errors.Is(err, errors.ErrUnsupported)) {
+	// It needs no trial of what it has itself started from, processes and all.
+	if in := b.live.Load(); in != nil && !req.Force && (in.filesOnly || !in.began.Root.Equal(snap.Root)) && (err == nil || errors.Is(err, errors.ErrUnsupported)) {
 		if err = take(ctx, h.working); err == nil {
 			err = in.TryRollback(ctx, snap.Root)
 			<-h.working

@@ -36,7 +36,7 @@ var (
 
 // Fork creates children from source, a *Snapshot or an *Image as it was read:
 // all of them or none. The caller sets each child's Incarnation, Spec, Labels,
-// TTL and Starting; Fork sets the rest, and returns the same slice. It fails with a
+// TTL and Starting, and perhaps its Generation; Fork sets the rest, and returns the same slice. It fails with a
 // *ConflictError if source has changed, and a *DeadError if an incarnation is
 // not live, and ErrFull if etcd has no room. A host that dies during the call may still get children, lost ones.
 //
@@ -80,6 +80,21 @@ func (l *Ledger) Fork(ctx context.Context, key string, source Record, children [
 			return nil, false, err
 		}
 	}
+}
+
+// FirstGeneration is that of the children of a fork whose key a restore of etcd may have forgotten. Handles on
+// the children that it has forgotten have the same ids, and must not take these for theirs.
+func (l *Ledger) FirstGeneration(ctx context.Context, key string) (uint64, error) {
+	res, err := l.read(ctx, kv.Get(eraKey), kv.Get(familyPrefix+familyName(key)))
+	if err != nil {
+		return 0, err
+	}
+	restore, receipt := res.Replies[0].One(), res.Replies[1].One()
+	if receipt.Rev != 0 && receipt.Created < restore.Rev {
+		return 1, nil
+	}
+	era, _ := binary.Uvarint(restore.Value) // zero before any restore
+	return max(era, 1), nil
 }
 
 // BeginLives counts from now the time to live of those children that are still Starting. It is for a fork that is about
@@ -187,7 +202,7 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int, inGr
 		*s = Sandbox{
 			ID: childID(f.family, i), Incarnation: s.Incarnation, Spec: s.Spec, Labels: s.Labels, TTL: s.TTL,
 			Root: first.Root, Needs: first.Needs, Parent: first.Parent, Line: first.Parent, Saved: first.Saved,
-			Epoch: 1, Generation: 1, Created: now, Starting: s.Starting && s.TTL > 0 && s.TTL < startGrace,
+			Epoch: 1, Generation: max(s.Generation, 1), Created: now, Starting: s.Starting && s.TTL > 0 && s.TTL < startGrace,
 		}
 		if s.TTL > 0 {
 			s.Expires = now.Add(s.life())

@@ -32,6 +32,7 @@ func (ds *Disks) close(main *disk.Disk) {
 	closeFile(ds.root)
 	closeFile(ds.users)
 	ds.will.withdraw()
+	ds.will.keys.close()
 	if main != nil {
 		if err := main.Close(); err != nil {
 			slog.Error("cannot free a sandbox's disk", "err", err)

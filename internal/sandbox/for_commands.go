@@ -113,3 +113,5 @@ func (rt *Runtime) SavedLog(ctx context.Context, root snapshot.Root) (*api.Comma
 	}
 	return state.Commands.DecodeLog()
 }
+
+func (s forCommands) LeaveKey(hash uint64) error { return s.Disks.will.keys.add(hash) }

@@ -13,12 +13,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // A Bequeath has a descriptor and a note outlive a crash of this process, until revoke. It does not keep fd itself.
+// A sandbox leaves its upper layer, and perhaps its keys, which have no note.
 type Bequeath func(fd int, note []byte) (revoke func(), err error)
 
 // remains is the note that goes with a sandbox's upper layer.
@@ -28,6 +30,9 @@ type remains struct {
 	Disk     disk.Remains
 	// LeftImageUnixNs is as in State. That of the manifest is an ancestor's, or none, if the sandbox began as an image.
 	LeftImageUnixNs int64
+	// ID and Child are as in Options.
+	ID    string
+	Child bool
 }
 
 // A will leaves a sandbox's files to the next daemon. Whoever launches or frees the sandbox may use it.
@@ -35,13 +40,15 @@ type will struct {
 	bequeath Bequeath
 	manifest pack.Ref
 	revoke   func()
+	child    bool
+	keys     *leftKeys
 }
 
 func newWill(root snapshot.Root, opts Options) will {
 	if opts.trial || slices.ContainsFunc(root.Packs, pack.ID.IsScratch) { // which a crash would not leave
 		return will{}
 	}
-	return will{bequeath: opts.Bequeath, manifest: root.Manifest}
+	return will{bequeath: opts.Bequeath, manifest: root.Manifest, child: opts.Child, keys: &leftKeys{bequeath: opts.Bequeath}}
 }
 
 // withdraw comes before the disk holds anything but what the programs have put there, as it does during a restore.
@@ -60,7 +67,7 @@ func (ds *Disks) bequeath() {
 	fd, layer, err := ds.main.Remains()
 	if err == nil {
 		defer unix.Close(fd)
-		note, _ := json.Marshal(remains{ds.will.manifest, diskBytes(s.limits), layer, s.leftImage.UnixNano()}) // it has only numbers and text
+		note, _ := json.Marshal(remains{ds.will.manifest, diskBytes(s.limits), layer, s.leftImage.UnixNano(), s.id, ds.will.child}) // it has only numbers and text
 		ds.will.revoke, err = ds.will.bequeath(fd, note)
 	}
 	if err != nil {
@@ -68,8 +75,8 @@ func (ds *Disks) bequeath() {
 	}
 }
 
-// CaptureRemains makes a snapshot with no processes of what a sandbox of an earlier daemon has bequeathed.
-func (rt *Runtime) CaptureRemains(ctx context.Context, layer *os.File, note []byte) (*Capture, error) {
+// CaptureRemains makes a snapshot with no processes of what a sandbox of an earlier daemon has bequeathed. keys may be nil.
+func (rt *Runtime) CaptureRemains(ctx context.Context, layer, keys *os.File, note []byte) (*Capture, error) {
 	var r remains
 	if err := json.Unmarshal(note, &r); err != nil {
 		return nil, err
@@ -83,6 +90,13 @@ func (rt *Runtime) CaptureRemains(ctx context.Context, layer *os.File, note []by
 	if err != nil {
 		return nil, err
 	}
+	commands := &command.CommandTable{Owner: r.ID, AgedAtNs: was.MonotonicNs}
+	if commands.Keys, err = readLeftKeys(keys); err != nil {
+		return nil, err
+	}
+	if !r.Child || was.Commands.GetOwner() == r.ID {
+		commands.Keys = slices.Concat(was.Commands.GetKeys(), commands.Keys)
+	}
 	sink := rt.cfg.Scratch.NewWriter()
 	defer sink.Close() // a failed write has failed its Add too
 	ctx, account := rt.budget.Open(ctx)
@@ -92,7 +106,7 @@ func (rt *Runtime) CaptureRemains(ctx context.Context, layer *os.File, note []by
 	}
 	level := rt.levelFor(was)
 	state, err := proto.MarshalOptions{Deterministic: true}.Marshal(&State{
-		Version: uint32(level), MonotonicNs: was.MonotonicNs, BoottimeNs: was.BoottimeNs, LeftImageUnixNs: r.LeftImageUnixNs,
+		Version: uint32(level), MonotonicNs: was.MonotonicNs, BoottimeNs: was.BoottimeNs, LeftImageUnixNs: r.LeftImageUnixNs, Commands: commands,
 		Disk: was.Disk.under(r.Limit, began.Files).after(used, tree), Warnings: []string{"it has its files as they were at its host's crash, and no processes"},
 	})
 	if err != nil {

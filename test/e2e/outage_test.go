@@ -96,4 +96,11 @@ func TestNothingResumesAfterARestoreUntilEarlierHostsAreWaitedOut(t *testing.T) 
 	if left := earlier(); len(left) > 0 {
 		t.Errorf("it runs, and the store still has %v", left)
 	}
+	// OP-2: the restore may have forgotten a fork with this key, whose child had the same id.
+	for range 2 {
+		keyed := must(c.Create(ctx, "base", client.Options{Key: "key"}))(t)
+		sh(t, keyed, "true")
+		_, err := c.SandboxAt(keyed.ID, 1).Run(ctx, "true")
+		wantKind(t, "a call by a handle from before the restore", err, api.SandboxLost)
+	}
 }

@@ -93,7 +93,9 @@ func TestProcessesThatCannotBeRestoredLeaveTheFiles(t *testing.T) {
 		}
 		wantKind(t, "a forced rollback", box.ForceRollback(ctx, snap), api.LimitExceeded)
 		must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, OrFilesOnly: true}))(t)
-		wantOutput(t, box, "cat /file", "crowded")
+		wantOutput(t, box, "cat /file; echo later >/file", "crowded")
+		wantKind(t, "a rollback to what it has the files of", box.Rollback(ctx, snap), api.LimitExceeded) // RK-1
+		wantOutput(t, box, "cat /file", "later")
 	})
 	t.Run("OthersKeepTheirProcesses", func(t *testing.T) {
 		box := must(c.Create(ctx, "base"))(t)

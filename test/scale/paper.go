@@ -120,6 +120,7 @@ func (s *paperSandbox) Exec(_ context.Context, req *api.ExecRequest, send func(*
 
 func (*paperSandbox) AwaitWith(_ context.Context, _ *[]byte, wait func() error) error { return wait() }
 func (*paperSandbox) HasStarted(string) bool                                          { return false }
+func (*paperSandbox) SnapshotKey(id string) (string, error)                           { return id, nil }
 
 func (s *paperSandbox) Err() error {
 	if s.life.Err() != nil {
@@ -192,6 +193,6 @@ func (*paperRuntime) TryGraft(context.Context, snapshot.Root, snapshot.Root, []b
 	return nil
 }
 
-func (*paperRuntime) CaptureRemains(context.Context, *os.File, []byte) (*sandbox.Capture, error) {
+func (*paperRuntime) CaptureRemains(context.Context, *os.File, *os.File, []byte) (*sandbox.Capture, error) {
 	return nil, os.ErrNotExist
 }

@@ -47,6 +47,8 @@ type Sandbox interface {
 
 	LookUpUser(name string) (files.User, error)
 	EndWithInit()
+	// LeaveKey has the hash of a key outlive a crash, if the sandbox's files do.
+	LeaveKey(hash uint64) error
 
 	// These may be called under Table.mu.
 

@@ -46,7 +46,7 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 			if err := t.CatchUp(ctx); err != nil {
 				return err
 			}
-			if err := t.Once(ctx, execKey(id), func(r *Run) error { return t.spawn(r, id, req) }); err != nil {
+			if err := t.Once(ctx, execKey(id), func(r *Run) error { return t.spawnKeyed(r, id, req) }); err != nil {
 				return err
 			}
 			done()
@@ -57,8 +57,11 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 		if c == nil || !c.Keyed {
 			return resultForgotten(id)
 		}
-		if err := c.checkRequest(req); err != nil {
+		if err := t.checkRequest(c, req); err != nil {
 			return err
+		}
+		if req.CheckKey {
+			send = t.withFed(send)
 		}
 		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, owner: true}
 		if req.Background {
@@ -143,7 +146,7 @@ func gathersLines(terminal *os.File) bool {
 // Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (t *Table) Input(ctx context.Context, req *api.InputRequest) error {
 	return t.withCommand(ctx, req.Command, func(ctx context.Context, c *command) (err error) {
-		key := req.Target.KeyFor("input")
+		key := t.inputKey(req)
 		err = t.AwaitWith(ctx, &req.Data, func() error {
 			err := t.Sandbox.Wake(ctx)
 			t.mu.Lock()
@@ -162,12 +165,16 @@ func (t *Table) Input(ctx context.Context, req *api.InputRequest) error {
 			defer t.host.spool.MakeRoom()
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			if c.Stdin.Closing && len(req.Data) > 0 {
+			data, err := t.newInputLocked(req)
+			if err != nil {
+				return err
+			}
+			if c.Stdin.Closing && len(data) > 0 {
 				return api.Errorf(api.Invalid, "the input of command %s is closed", req.Command)
 			}
-			c.pending.Append(req.Data)
-			if len(req.Data) > 0 {
-				last := req.Data[len(req.Data)-1]
+			c.pending.Append(data)
+			if len(data) > 0 {
+				last := data[len(data)-1]
 				c.Stdin.MidLine = c.Info.Pty && (last >= ' ' || last == '\t') && gathersLines(c.input)
 			}
 			if req.Close && c.Info.Pty && !c.Stdin.Closing {

@@ -94,8 +94,9 @@ async def test_an_upload_is_whole_across_pauses_between_its_calls(box, tmp_path,
     call = box._call
 
     async def call_and_pause(method, **fields):
-        await call(method, **fields)
+        answer = await call(method, **fields)
         await box.pause()
+        return answer
 
     with monkeypatch.context() as patch:
         patch.setattr(box, "_call", call_and_pause)

@@ -94,7 +94,13 @@ def test_an_operator_can_forbid_open_egress(cluster):
 
     first_gateway = (cluster / "env").read_text().split()[1].removeprefix("FORKYARD_URL=")
     with Client(first_gateway) as lax, lax.create(network=True) as box, box.snapshot() as snap, Client() as yard:
-        for call in yard.snapshot(snap.id).fork, lambda: yard.create(network=["0.0.0.0/0"]):
+        for call in (
+            yard.snapshot(snap.id).fork,
+            lambda: yard.create(network=["0.0.0.0/0"]),
+            lambda: yard.create(network=["0.0.0.0/1", "128.0.0.0/1"]),  # GD-5, as are the next
+            lambda: yard.create(network=[f"{n}.0.0.0/8" for n in range(1, 224)]),
+            lambda: yard.create(network=True, labels={"forkyard.build": "x"}),
+        ):
             with pytest.raises(Invalid, match="forbids open egress"):
                 call()
         yard.snapshot(snap.id).fork(network=False)[0].destroy()

@@ -92,8 +92,10 @@ async def upload(
 
     pieces = _pieces(_entries(source, describe))
     path = _wire.encode(_wire.path_bytes(destination))
+    generation = 0
     while piece := await asyncio.to_thread(lambda: _wire.encode(next(pieces, b""))):
-        await box._call("Guest/WriteArchive", path=path, tar=piece, user=owner, links=links)
+        sent = box._call("Guest/WriteArchive", generation=generation, path=path, tar=piece, user=owner, links=links)
+        generation = box._observe(await sent)
 
 
 def _entries(source: Path, describe: Callable[[str, os.stat_result], tarfile.TarInfo]) -> Iterator[_Entry]:

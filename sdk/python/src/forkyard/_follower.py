@@ -29,6 +29,8 @@ class Follower:
         self._request = dict(request, target=self._target)
         self._attempts, self._repeated = self._transport.attempts(), False
         self._events: Stream | None = None
+        # These are its own, since several may follow one command at once.
+        self._offsets: dict[str, int] = {stream: command._received(stream) for stream in STREAMS}
 
     def __enter__(self) -> Follower:
         return self
@@ -38,7 +40,12 @@ class Follower:
 
     async def advance(self, to_output: bool) -> Output | None:
         """Returns the next new output if asked to, and None at the end."""
-        while self._events or self._command._exit is None:
+        while True:
+            if not self._events:
+                if to_output and (missed := self._missed()):
+                    return missed
+                if self._has_enough():
+                    return None
             try:
                 events = self._events = self._events or self._try_again()
                 while True:
@@ -47,15 +54,23 @@ class Follower:
                             return Output(*output)
                     if not await events.fill():
                         break
-                if self._has_enough():
-                    break
-                raise Unavailable("the stream ended before the command did")
+                self._hang_up()
+                if not self._has_enough():
+                    raise Unavailable("the stream ended before the command did")
             except ForkyardError as error:
                 self._hang_up()
                 if isinstance(error, Unavailable) and self._has_enough():
-                    break
+                    continue
                 await self._attempts.failed(self._excuse(error))
                 self._repeated = True
+
+    def _missed(self) -> Output | None:
+        """Returns output that another follower has received while this one had no stream."""
+        command = self._command
+        for stream in STREAMS:
+            begins, self._offsets[stream] = self._offsets[stream], command._received(stream)
+            if data := command._output[stream][max(begins - command._skipped[stream], 0) :]:
+                return Output(stream, bytes(data))
         return None
 
     def _hang_up(self) -> None:
@@ -68,7 +83,6 @@ class Follower:
 
     def _try_again(self) -> Stream:
         command, request = self._command, self._request
-        # The offsets are this try's own, since several may follow one command at once.
         self._offsets = offsets = {"stdout": command._received("stdout"), "stderr": command._received("stderr")}
         if any(offsets.values()):
             request = request | {f"{stream}Offset": at for stream, at in offsets.items()}
@@ -100,6 +114,8 @@ class Follower:
         self._request["begun"] = True
         if self._transport.delays and command.pid is None:
             self._transport.delays.waited_since(command._made + int(started.get("stalled", {}).get("ownUs", 0)) / 1e6)
+        if command.pid is None:
+            command._uncompared = int(started.get("fed", 0))
         command.pid = started.get("pid", 0)
         if command._started:
             command._started.set()

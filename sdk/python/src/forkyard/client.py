@@ -371,6 +371,7 @@ class AsyncClient(Uncopied):
         request = present(
             **source,
             key=new_key() if key is None else derived_key(key_or_new(key), scope),
+            ownKey=key is not None or None,
             spec=spec,
             labels=labels,
             ttl=duration(ttl),

@@ -7,6 +7,7 @@ import codecs
 import signal
 import time
 import warnings
+import zlib
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
@@ -51,6 +52,8 @@ class AsyncCommand:
         # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
         self._generation = 0
         self._made = time.monotonic()
+        # How much of the input that an earlier caller has sent is yet to be compared with this one's.
+        self._uncompared = 0
         # Set once it has started, if somebody waits for that.
         self._started: asyncio.Event | None = None
 
@@ -76,29 +79,35 @@ class AsyncCommand:
         if pieces:
             async for piece in pieces:
                 await self.send(piece)
-        await self._sandbox._call("Guest/Input", command=self.id, data=_wire.encode(data), close=close)
+        await self._call("Input", data=_wire.encode(data), close=close)
 
     async def kill(self, signal: int = signal.SIGKILL) -> None:
         """Sends it a signal."""
-        await self._sandbox._call("Guest/Signal", command=self.id, signal=int(signal))
+        await self._call("Signal", signal=int(signal))
 
     async def resize(self, rows: int, cols: int) -> None:
         """Sets the size of its terminal."""
-        await self._sandbox._call("Guest/Resize", command=self.id, window={"rows": rows, "cols": cols})
+        await self._call("Resize", window={"rows": rows, "cols": cols})
+
+    async def _call(self, method: str, key: str | None = None, /, **fields: Any) -> None:
+        await self._sandbox._call(f"Guest/{method}", 0, key, generation=self._generation, command=self.id, **fields)
 
     async def _feed(self, pieces: AsyncIterator[bytes], close: bool = True) -> None:
-        """Sends its input until it takes no more."""
+        """Sends its input until it takes no more. The sandbox compares what an earlier caller has sent already."""
         if self._started:
             await self._started.wait()
-        offset, piece = 0, None
+        offset, checksum, piece = 0, 0, None
         while piece != b"":
             piece = await anext(pieces, b"")
-            fields = {"command": self.id, "data": _wire.encode(piece), "close": close and not piece}
-            try:  # A trainer that repeats the command with its key must repeat none of its input.
-                await self._sandbox._call("Guest/Input", 0, derived_key(self.id, offset), **fields)
+            fields = {"data": _wire.encode(piece), "close": close and not piece, "offset": offset, "checksum": checksum}
+            try:
+                await self._call("Input", derived_key(self.id, offset), **fields)
             except Invalid:  # it has ended, or closed its input
                 return
-            offset += len(piece)
+            offset, checksum = offset + len(piece), zlib.crc32(piece, checksum)
+            self._uncompared -= len(piece)
+            if self._exit is not None and self._uncompared <= 0:
+                return
 
     async def _kill_unless(self, fed: Awaitable[None], has_key: bool) -> None:
         """A command must not take part of its input for all of it, nor wait for the rest for ever.
@@ -122,7 +131,7 @@ class AsyncCommand:
         ending = asyncio.ensure_future(self._finish("Exec", request | {"keepStdin": True}, on_stdout, on_stderr))
         try:
             await asyncio.wait([feeding, ending], return_when=asyncio.FIRST_COMPLETED)
-            if not ending.done():
+            if not ending.done() or (self._uncompared > 0 and not ending.exception()):
                 await self._kill_unless(feeding, "checkKey" in request)
             return await ending
         finally:

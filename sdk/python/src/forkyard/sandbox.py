@@ -258,9 +258,11 @@ class AsyncSandbox(Uncopied):
             raise Invalid("a file cannot be written with mode 0; use chmod")
         data = data.encode() if isinstance(data, str) else data
         fields = paths(path=path) | {"mode": mode, "user": user}
+        generation = 0
         for offset in range(0, len(data) or 1, _WRITE_SIZE):
             piece = _wire.encode(data[offset : offset + _WRITE_SIZE])
-            await self._call("Guest/WriteFile", data=piece, offset=offset, keep=offset > 0, **fields)
+            fields |= {"data": piece, "offset": offset, "keep": offset > 0}
+            generation = self._observe(await self._call("Guest/WriteFile", generation=generation, **fields))
 
     async def stat(self, path: str) -> FileInfo:
         """Describes a path, without following a link."""
@@ -295,7 +297,7 @@ class AsyncSandbox(Uncopied):
         A label of None is removed. Snapshots that have been taken keep theirs.
         """
         given, removed = present(**labels or {}), [name for name, value in (labels or {}).items() if value is None]
-        changes = {"labels": given or None, "removeLabels": removed or None}
+        changes: Message = {"labels": given or None, "removeLabels": removed or None}
         await self._call("Yard/Update", ttl=duration(ttl), network=egress(network), **changes)
 
     async def snapshot(
@@ -361,8 +363,11 @@ class AsyncSandbox(Uncopied):
     def _target(self, key: str | None = None) -> Message:
         return {"sandbox": self.id, "generation": self.generation, "key": key_or_new(key), "host": self.host}
 
-    async def _call(self, method: str, slow: float = 0, key: str | None = None, /, **fields: Any) -> Message:
-        target = self._target(key)
+    async def _call(
+        self, method: str, slow: float = 0, key: str | None = None, /, *, generation: int = 0, **fields: Any
+    ) -> Message:
+        """A call that carries on earlier ones gives their `generation`, as a resume may have moved the handle's."""
+        target = self._target(key) | {"generation": generation or self.generation}
         with self._noting_loss(target), self._counting_delay(method):
             answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
         self._observe(answer)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import os
 from typing import TYPE_CHECKING, Any
 
 from ._input import Input
@@ -25,7 +26,8 @@ class AsyncShell:
         self.name = name
         self._sandbox = sandbox
         self._first = first
-        self._turn = asyncio.Lock()
+        # By process, as a forked one may inherit a lock that is held.
+        self._turns: dict[int, asyncio.Lock] = {}
 
     def __repr__(self) -> str:
         return f"<Shell {self.name} in {self._sandbox.id}>"
@@ -50,5 +52,5 @@ class AsyncShell:
         `exit` ends only the script. One that is killed, as at its timeout, leaves the shell as it was before.
         """
         fields = self._first | {"shell": self.name, "unlogged": not logged}
-        async with self._turn:
+        async with self._turns.setdefault(os.getpid(), asyncio.Lock()):
             return await self._sandbox._exec(script, timeout, stdin, key, keep, on_stdout, on_stderr, fields)

@@ -27,7 +27,8 @@ P = ParamSpec("P")
 T = TypeVar("T")
 U = TypeVar("U")
 _THREAD = "forkyard"
-_starting = threading.Lock()
+#: By process, as a forked one may inherit a lock that is held.
+_starting: dict[int, threading.Lock] = {}
 
 
 @functools.cache
@@ -42,7 +43,7 @@ def _run(coroutine: Coroutine[Any, Any, T]) -> T:
     if threading.current_thread().name == _THREAD:
         coroutine.close()
         raise RuntimeError("a callback cannot make Forkyard calls; iterate over a command from `start` instead")
-    with _starting:
+    with _starting.setdefault(os.getpid(), threading.Lock()):
         loop = _loop(os.getpid())
     future = asyncio.run_coroutine_threadsafe(coroutine, loop)
     try:

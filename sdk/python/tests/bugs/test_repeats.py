@@ -1,12 +1,14 @@
 """A repeat, or a call that another has overtaken, hides no loss. The tests share their crashes' cluster."""
 
 import contextlib
+import multiprocessing
 import os
 import signal
 
 import pytest
 
-from forkyard import AsyncClient, SandboxLost
+from forkyard import AlreadyExists, AsyncClient, Client, Interrupted, SandboxLost, Unavailable, sync
+from forkyard._transport import Stream
 
 from .rig import Cluster, until
 
@@ -76,3 +78,141 @@ async def test_a_repeated_resume_reports_a_second_loss(box, crash, monkeypatch):
             await box.resume(salvaged=True, queue=60)
     await box.resume(queue=60)
     assert await box.read("/f") == b"latest"
+
+
+async def test_a_replay_does_not_bring_back_what_was_rolled_back(box):
+    """SD-2."""
+    start = await box.snapshot()
+    async with await start.fork(key="k") as (child,), AsyncClient() as successor:
+        await child.exec("touch /bad", key="turn")
+        await child.rollback(start, key="undo")
+        (again,) = await successor.snapshot(start.id).fork(key="k")
+        with pytest.raises(SandboxLost):
+            await again.exec("touch /bad", key="turn")
+
+
+async def test_a_turn_that_is_sampled_again_has_its_own_snapshot(box):
+    """SD-4."""
+    start = await box.snapshot(key="turn")
+    for word in "old", "new":
+        first, repeat = [await box.exec(f"echo {word} >/f", key="turn", snapshot=True) for _ in range(2)]
+        assert first.snapshot == repeat.snapshot
+        await box.rollback(first.snapshot)
+        assert await box.read("/f") == f"{word}\n".encode()
+        await box.rollback(start)
+
+
+async def test_a_key_with_other_input_or_variables_is_refused(box):
+    """SD-8."""
+    for form in bytes, lambda data: [data[:2], data[2:]]:
+        key = form.__name__
+        for _ in range(2):
+            assert (await box.exec("cat", stdin=form(b"first"), key=key)).stdout == "first"
+        for other in b"other", b"fir", b"first and more":
+            with pytest.raises(AlreadyExists):
+                await box.exec("cat", stdin=form(other), key=key)
+    snapshot = await box.snapshot()
+    async with await snapshot.fork(key="k", env={"A": "1"}):
+        with pytest.raises(AlreadyExists):
+            await snapshot.fork(key="k", env={"A": "2"})
+
+
+@pytest.mark.parametrize("size", [7, 100, 400])
+async def test_a_repeat_may_bring_its_input_in_other_pieces(box, size):
+    """SD-3."""
+    data = b"".join(b"%03d\n" % i for i in range(100))
+
+    def breaking():
+        yield from (data[:40], data[40:120])
+        raise ConnectionError
+
+    with pytest.raises(ConnectionError):
+        await box.exec("cat", stdin=breaking(), key="k")
+    await box.pause()
+    result = await box.exec("cat", stdin=[data[at : at + size] for at in range(0, 400, size)], key="k")
+    assert result.stdout_bytes == data
+
+
+async def test_no_piece_goes_into_another_state_than_the_last(box, monkeypatch, tmp_path):
+    """SD-17."""
+
+    async def rows():
+        snapshot = await box.snapshot()
+        yield "lost"
+        await box.rollback(snapshot)
+        yield "after the gap"
+
+    with pytest.raises(SandboxLost):
+        await box.start("cat >/f", stdin=rows())
+
+    start, call = await box.snapshot(), box._transport.call
+
+    async def then_go_back(method, *args, **options):
+        answer = await call(method, *args, **options)
+        if method.startswith("Guest/Write"):
+            await box.rollback(start)
+        return answer
+
+    monkeypatch.setattr(box._transport, "call", then_go_back)
+    (tmp_path / "f").write_bytes(bytes(9 << 20))
+    for in_pieces in lambda: box.write("/f", bytes(9 << 20)), lambda: box.upload(tmp_path, "/d"):
+        with pytest.raises(SandboxLost):
+            await in_pieces()
+
+
+async def test_no_keyed_command_runs_again_on_salvaged_files(box, crash):
+    """FS-6."""
+    await box.exec("echo saved >>/f", key="saved")
+    await box.pause()
+    await box.exec("echo unsaved >>/f", key="unsaved")
+    crash(box)
+    await box.resume(salvaged=True, queue=60)
+    for key in "saved", "unsaved":
+        with pytest.raises(Interrupted, match="has run"):
+            await box.exec(f"echo {key} >>/f", key=key)
+    assert await box.read("/f") == b"saved\nunsaved\n"
+
+
+@pytest.mark.filterwarnings("ignore:.*files alone")
+async def test_a_fork_of_files_alone_is_salvaged_too(box, crash):
+    """RK-1."""
+    await box.exec("for i in $(seq 20); do sleep 1000 >/dev/null 2>&1 & done")
+    async with await (await box.snapshot()).fork(processes=16, or_files_only=True) as (child,):
+        await child.write("/f", "latest")
+        crash(child)
+        await child.resume(salvaged=True, queue=60)
+        assert await child.read("/f") == b"latest"
+
+
+async def test_an_iteration_misses_nothing_that_another_follower_has_read(box, monkeypatch):
+    """SD-5."""
+    command = await box.start("echo first; read; echo last", keep_stdin=True)
+    pieces = aiter(command)
+    assert (await anext(pieces)).data == b"first\n"
+    await command.send("\n")
+    await command.wait()
+
+    def cut(_):
+        raise Unavailable("the gateway has died")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Stream, "take", cut)
+        assert [piece.data async for piece in pieces] == [b"last\n"]
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded")
+def test_a_worker_may_be_forked_while_another_thread_begins_a_call(crash, monkeypatch):
+    """SD-10."""
+    loop = sync._loop
+    with Client() as yard:
+        worker = multiprocessing.get_context("fork").Process(target=yard.images, daemon=True)
+
+        def fork_meanwhile(pid):
+            monkeypatch.undo()
+            worker.start()
+            return loop(pid)
+
+        monkeypatch.setattr(sync, "_loop", fork_meanwhile)
+        yard.images()
+        worker.join(20)
+        assert worker.exitcode == 0

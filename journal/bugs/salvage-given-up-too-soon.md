@@ -1,0 +1,17 @@
+# A salvage was given up at the first obstacle
+
+**Status.** Fixed.
+
+**Ids.** RK-3. **Found by** the independent check of afa1f0ce.
+
+**How it showed.** After a daemon's crash the files were offered, and then dropped: by a shutdown, a second crash, a fence, an outage of the store, or room that the dead daemon still held.
+
+**Cause.** A shutdown did not wait for salvages, only one daemon got the files, and every error was final.
+
+**Fix.** A shutdown waits. A daemon leaves what it has not salvaged to the next, up to four in a row, in case those files are why they crash. What can pass is tried again for ten minutes.
+
+**Cost.** A shutdown, or a `resume(salvaged=True)`, can wait that long for a store that is full or away.
+
+**Limit.** Between a fence and the host's return, `resume(salvaged=True)` is `Invalid`, though a later one succeeds.
+
+**Test.** `TestASalvageOutlastsACrashAndAShutdown`.
