@@ -2135,7 +2135,7 @@ func (x *DeleteSnapshotsResponse) GetMore() bool {
 type RenewRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Unless it is renewed within this time, its sandboxes are paused. Zero ends the lease that `last` is from.
+	// Unless it is renewed within this time, its sandboxes are paused. Zero is at once, unless `last` shows that another trainer is in the run.
 	Lease *durationpb.Duration `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// That long afterwards they are destroyed, and its snapshots deleted. Unset is a week.
 	Keep *durationpb.Duration `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`

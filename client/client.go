@@ -177,7 +177,7 @@ func Call[Req, Res any](ctx context.Context, c *Client, method func(context.Cont
 	// Only the sandbox knows whether these have happened, and a refusal to resume it does not ask.
 	_, changes := any(res).(*api.GuestResponse)
 	switch any(req).(type) {
-	case *api.RollbackRequest, *api.UpdateRequest:
+	case *api.RollbackRequest, *api.UpdateRequest, *api.NameImageRequest:
 		changes = true
 	}
 	req, tries := withKey(req), 0

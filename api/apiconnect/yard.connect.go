@@ -184,7 +184,7 @@ type YardClient interface {
 	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
 	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
 	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
-	// It shortens only what its own caller has asked for, and nothing unless it is given `last`.
+	// It never brings the removal that another caller has asked for forward.
 	RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error)
 	// ForgetRun ends a lease, and leaves the run's sandboxes and snapshots as they are.
 	ForgetRun(context.Context, *api.GetRequest) (*api.Empty, error)
@@ -802,7 +802,7 @@ type YardHandler interface {
 	// ListLogs returns the logs that hosts keep of destroyed sandboxes with all the labels, latest first. It has no pages.
 	ListLogs(context.Context, *api.ListRequest) (*api.PastLogs, error)
 	// RenewRun begins or renews the lease of a run: of all sandboxes and snapshots whose label "run" has its name.
-	// It shortens only what its own caller has asked for, and nothing unless it is given `last`.
+	// It never brings the removal that another caller has asked for forward.
 	RenewRun(context.Context, *api.RenewRunRequest) (*api.Renewal, error)
 	// ForgetRun ends a lease, and leaves the run's sandboxes and snapshots as they are.
 	ForgetRun(context.Context, *api.GetRequest) (*api.Empty, error)

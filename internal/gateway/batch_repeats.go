@@ -38,14 +38,14 @@ func (b *batch) unlessFailed(records []*ledger.Sandbox, report report) []*ledger
 	return records
 }
 
-// noteFailures makes the failures of a pause or a resume final, or else undecided.
+// noteFailures makes the failures of a pause or a resume final, or else undecided. A refusal is none, as its caller may ask again.
 func (b *batch) noteFailures(ctx context.Context, outcomes []*api.Outcome) {
 	if b.kind != pausing && b.kind != resuming {
 		return
 	}
 	kinds := map[string]api.Failure_Kind{}
 	for _, o := range outcomes {
-		if o.Failure != nil && !undecided(o.Failure) && o.Failure.Kind != api.NotFound {
+		if o.Failure != nil && !undecided(o.Failure) && o.Failure.Kind != api.NotFound && o.Failure.Kind != api.Refused {
 			kinds[o.Id] = o.Failure.Kind
 		}
 	}

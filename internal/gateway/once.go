@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -24,7 +25,14 @@ func (g *Gateway) once(ctx context.Context, kind, subject, key string, try func(
 	if err != nil {
 		answer = &api.Answer{Failure: ledger.FailureOf(err)}
 	}
-	if answer, err = g.ledger.Settle(ctx, name, answer); err == nil && answer.GetFailure() != nil {
+	if answer.GetFailure().GetKind() == api.Refused { // its caller may ask again
+		var first *api.Answer
+		first, err = g.ledger.AnswerOf(ctx, name)
+		answer = cmp.Or(first, answer)
+	} else {
+		answer, err = g.ledger.Settle(ctx, name, answer)
+	}
+	if err == nil && answer.GetFailure() != nil {
 		err = answer.Failure.Err()
 	}
 	return answer, err

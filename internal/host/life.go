@@ -221,7 +221,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 
 // warnUnsalvaged is for a caller that has not said which loss it means, and so cannot be refused.
 func warnUnsalvaged(outcome *api.Outcome, record *ledger.Sandbox, req *api.HostBatch) {
-	if req.Salvaged && len(req.Labels) == 0 && req.Generations[outcome.Id] == 0 && outcome.Generation > 1 && !record.Saved.GetFilesOnly() {
+	if req.Salvaged && len(req.Labels) == 0 && req.Generations[outcome.Id] == 0 && outcome.Generation > 1 && !record.TookSalvageOf(outcome.Generation-1) {
 		outcome.Warnings = append(slices.Clip(outcome.Warnings), "it was not lost, or had been recovered already, so it may lack its salvaged files")
 	}
 }

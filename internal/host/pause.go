@@ -10,6 +10,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/save"
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
@@ -220,7 +221,7 @@ func (h *Host) stopAndAddLocked(ctx context.Context, s *stopped, up *save.Upload
 	if in := b.live.Load(); in != nil && in.Err() != nil {
 		h.failLocked(b, in.Err())
 	}
-	if how.lives != nil { // gateways renew without the host
+	if how.lives != nil || b.record != nil && b.record.Declines(ledger.Pausing, "", how.labels) != nil { // gateways renew and label without the host
 		if err := h.rereadLocked(b); err != nil {
 			return err
 		}

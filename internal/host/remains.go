@@ -275,6 +275,7 @@ func (h *Host) takeSalvaged(ctx context.Context, next *ledger.Sandbox) error {
 	if err == nil {
 		setSaved(next, "", root, cpuclass.WithLevel("", level.Two))
 		next.Saved.FilesOnly = true
+		next.NoteSalvageTaken()
 	}
 	return err
 }

@@ -10,6 +10,9 @@ func (h *Host) moveServicesLocked(b *box, req *api.HostBatch) error {
 	if h.ownLocked(b) != nil || b.record.ResumedBy(req.Key) || b.record.Spec.WithMoved(req.Services) == b.record.Spec {
 		return nil
 	}
+	if err := h.rereadLocked(b); err != nil { // gateways label without the host
+		return err
+	}
 	err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
 		next.Spec = next.Spec.WithMoved(req.Services)
 		return ledger.Commit{}, next.Declines(ledger.Resuming, req.Key, req.Labels)

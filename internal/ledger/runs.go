@@ -77,6 +77,9 @@ func (l *Ledger) RenewRun(ctx context.Context, name string, lease, keep time.Dur
 			return min(until.AsTime().Sub(now), time.Duration(most))
 		}
 		lapse := max(lease, left(renewal.OthersLapse, was.record.LeaseNs))
+		if last == nil && lease == 0 { // it may be the only trainer, and any other loses nothing by a lapse
+			lapse = 0
+		}
 		end := max(lease+keep, lapse, left(renewal.OthersEnd, was.record.LeaseNs+was.record.KeepNs))
 		ch.spend(once, &api.Answer{Renewal: renewal})
 		return &recordpb.Run{Name: name, Renewed: encodeTime(now), LeaseNs: int64(lapse), KeepNs: int64(end - lapse)}

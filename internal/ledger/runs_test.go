@@ -94,10 +94,13 @@ func TestATrainerShortensOnlyItsOwnLease(t *testing.T) {
 	want("the next has taken it over", time.Minute, true, true)
 
 	renew(time.Hour, time.Hour, nil)
-	for what, last := range map[string]*api.Renewal{"before": first, "after": renew(time.Second, 0, first), "with no answer of": nil} {
+	for what, last := range map[string]*api.Renewal{"before": first, "after": renew(time.Second, 0, first)} {
 		renew(0, 0, last)
 		want("a trainer that renewed "+what+" its successor has failed", 59*time.Minute, false, false)
 		want("the successor is silent too", 119*time.Minute, true, false)
 	}
+	renew(0, 0, nil)
+	want("one that cannot name its lease has failed", time.Second, true, false)
+	want("the successor is silent too", 119*time.Minute, true, false)
 	want("nobody has come back", 121*time.Minute, true, true)
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"strconv"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
@@ -33,15 +35,23 @@ func (s *Sandbox) Salvaged() (snapshot.Root, error) {
 	return decodeRoot(p, &m)
 }
 
+// NoteSalvageTaken says that the loss of the present generation ends with its salvaged files.
+func (s *Sandbox) NoteSalvageTaken() { s.remember("salvage", strconv.FormatUint(s.Generation, 10)) }
+
+// TookSalvageOf reports whether that was said of a generation, for as long as a call's key is remembered.
+func (s *Sandbox) TookSalvageOf(generation uint64) bool {
+	return s.remembers("salvage", strconv.FormatUint(generation, 10))
+}
+
 // CheckRecovery fails if another call has recovered s since a resume's caller saw it, and not in the way that this one asks for.
 func (s *Sandbox) CheckRecovery(req *api.HostBatch) error {
 	seen, how := req.Generations[s.ID], ""
-	switch filesOnly := s.Saved.GetFilesOnly(); {
+	switch {
 	case seen == 0 || seen >= s.Generation || s.ResumedBy(req.Key):
 		return nil
-	case req.Salvaged && (!filesOnly || s.Generation > seen+1):
+	case req.Salvaged && (!s.TookSalvageOf(seen) || s.Generation > seen+1):
 		how = "its salvaged files may be gone"
-	case !req.Salvaged && filesOnly && s.ResumeKey != "" && !s.Paused() && s.Failed == nil:
+	case !req.Salvaged && s.TookSalvageOf(seen):
 		how = "it has its files alone"
 	default:
 		return nil

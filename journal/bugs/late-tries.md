@@ -22,6 +22,7 @@
 
 **What else was considered.**
 - Spending the key after the last listing saves one. The model shows a late try then destroying a sandbox that was made between the two.
+- A host at first compared the labels in its own copy of a record, and so missed a sandbox that `update` had labelled (BC-1). It now reads the record again.
 - Refusing a repeat acknowledges a pause that was undecided.
 - A record's own revision cannot stand in for its index entry's: a large fork's children are written before they can be seen.
 
@@ -29,6 +30,7 @@
 
 **Limits.**
 - A key is remembered for 15 minutes, so a gateway that stands still for longer can still deliver a try. One that a client has given up as `Unavailable` was never answered.
+- `Refused` spends no key, as its caller may send the same request again (BC-2). So a late try of a refused pause, resume, import or build can still do what it asked for.
 - Clients of afa1f0ce are protected in batches. They send no key with the other calls.
 - Above two thirds of etcd's quota, a pause or a resume that changes nothing does without its key. Above five sixths so does a batch by label, and any call with nothing to do.
 - A late try of a call on one sandbox does nothing in it, but resumes it if it is paused without a hold, as any call would.

@@ -99,6 +99,11 @@ func (l *lateTry) create() *client.Sandbox {
 	return must(l.cluster.Create(l.ctx, "base", client.Options{Labels: l.labels(), Queue: time.Minute}))(l.t)
 }
 
+func (l *lateTry) label(box *client.Sandbox) *client.Sandbox {
+	must(l.Yard.Update(l.ctx, &api.UpdateRequest{Target: box.Target(), Labels: l.labels()}))(l.t)
+	return box
+}
+
 func (l *lateTry) snapshot(text string) *client.Snapshot {
 	box := l.create()
 	check(l.t, box.Write(l.ctx, "/f", []byte(text)))
@@ -188,16 +193,21 @@ var lateTries = map[string]func(*lateTry){
 		l.sparesSandbox(box)
 	},
 	"Pause": func(l *lateTry) {
-		l.create()
+		old := l.label(must(l.Create(l.ctx, "base"))(l.t))
 		must(l.Pause(l.ctx, client.Batch{Labels: l.labels(), Deadline: time.Minute}))(l.t)
+		if must(old.Get(l.ctx))(l.t).State != api.Sandbox_PAUSED {
+			l.t.Error("the pause has missed one that was labelled while it ran")
+		}
 		l.sparesSandbox(l.create())
 	},
 	"Resume": func(l *lateTry) {
 		at := func(url string) map[string]*api.Service { return map[string]*api.Service{"s": {Url: url}} }
-		old := must(l.Create(l.ctx, "base", client.Options{Labels: l.labels(), Spec: &api.Spec{Services: at("http://first.invalid")}}))(l.t)
+		old := l.label(must(l.Create(l.ctx, "base", client.Options{Spec: &api.Spec{Services: at("http://first.invalid")}}))(l.t))
 		must(l.Resume(l.ctx, client.Batch{Labels: l.labels(), Services: at("http://second.invalid")}))(l.t)
 		must(l.Resume(l.ctx, client.Batch{Labels: l.labels(), Services: at("http://third.invalid")}))(l.t)
-		l.sparesSandbox(old)
+		if l.arrive(); must(old.Get(l.ctx))(l.t).Spec.Services["s"].Url != "http://third.invalid" {
+			l.t.Error("its service is not where the last resume has put it")
+		}
 		box := l.create()
 		check(l.t, box.PauseAndHold(l.ctx))
 		l.sparesSandbox(box)
@@ -211,8 +221,7 @@ var lateTries = map[string]func(*lateTry){
 		l.create()
 		must(l.Destroy(l.ctx, client.Batch{Labels: l.labels()}))(l.t)
 		l.sparesSandbox(l.create())
-		must(l.Yard.Update(l.ctx, &api.UpdateRequest{Target: older.Target(), Labels: l.labels()}))(l.t)
-		l.sparesSandbox(older)
+		l.sparesSandbox(l.label(older))
 	},
 	"TakeSnapshot": func(l *lateTry) {
 		check(l.t, must(l.Sandbox(l.create().ID).Snapshot(l.ctx))(l.t).Delete(l.ctx))

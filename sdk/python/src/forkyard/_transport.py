@@ -44,6 +44,7 @@ _USER_TIMEOUT_MS = 15_000
 _CHANGES = {
     "Yard/Rollback",
     "Yard/Update",
+    "Yard/NameImage",
     *(f"Guest/{name}" for name in ("Input", "Signal", "Resize", "WriteFile", "MakeDir", "Remove", "Move")),
     "Guest/WriteArchive",
 }

@@ -54,7 +54,9 @@ async def test_a_repeated_rollback_hides_no_later_loss(box, others, crash):
 
 @pytest.mark.parametrize("salvaged", [True, False])
 async def test_a_resume_says_if_another_has_recovered_it_in_the_other_way(box, others, crash, salvaged):
-    """RC-5, RC-6."""
+    """RC-5, RC-6. Its last save is from an earlier salvage, and so has no processes either."""
+    crash(box)
+    await box.resume(salvaged=True, queue=60)
     crash(box)
     with pytest.raises(SandboxLost) as lost:
         await box.pause()
