@@ -37,6 +37,8 @@ var (
 // storeProof is what this process knows of its store.
 type storeProof struct {
 	held atomic.Bool
+	// doubted is the count at the first try at a proof, so that later tries need no other mark.
+	doubted atomic.Pointer[uint64]
 	// movedRev is the revision of storeMovedKey that it was last held for.
 	movedRev atomic.Pointer[int64]
 }
@@ -83,6 +85,7 @@ func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error
 			}
 		case m.WrongStore():
 			l.proof.held.Store(false)
+			l.proof.doubted.Store(nil)
 			return m, ErrWrongStore
 		default:
 			return m, nil
@@ -93,15 +96,18 @@ func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error
 // ProveStore must succeed before this process writes a pack, and again after ErrStoreUnproved. It fails with ErrWrongStore or ErrStoreInUse.
 func (l *Ledger) ProveStore(ctx context.Context, store blob.Store) error {
 	first, err := l.CheckMarks(ctx, store)
-	proves := func(m StoreMark) bool {
-		return m.Stored >= m.awaited && (l.proof.held.Load() || m.Stored > first.Count)
+	if err != nil {
+		return err
 	}
-	if err == nil && !proves(first.StoreMark) {
-		_, err = l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(wantedMarkKey, nil)}})
+	l.proof.doubted.CompareAndSwap(nil, &first.Count)
+	stale := min(first.Count, *l.proof.doubted.Load()) // a restore lowers the count
+	proves := func(m StoreMark) bool { return m.Stored >= m.awaited && (l.proof.held.Load() || m.Stored > stale) }
+	if !proves(first.StoreMark) {
+		if _, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(wantedMarkKey, nil)}}); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		_, err = l.awaitMark(ctx, store, first, janitorPatience, proves)
-	}
+	_, err = l.awaitMark(ctx, store, first, janitorPatience, proves)
 	return err
 }
 

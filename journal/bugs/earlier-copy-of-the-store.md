@@ -14,10 +14,11 @@
 
 **What was given up on paper.** If each host raised the mark itself, one host with a replica's URL would take the whole cluster there. If the first confirmation won, the loser's copy could have the higher count.
 As the last raise wins, racers spoil each other's, so one who sees another's raise waits for twice as long each time.
+At first each try at the proof wanted a mark of its own, so a distant host whose first try timed out kept asking a slow store for more. `test_a_slow_pause_ends_though_renewals_overlap` showed that.
 
 **Cost.** A host's start takes up to 0.3 s longer beside a janitor. With none, or one of an earlier release, its first save or resume waits 3 s. A new cluster saves nothing until a janitor has run.
 A janitor reads etcd four more times a second, and each save has one more comparison. After a janitor's restart, each host's next commit is sent twice, with a listing between.
-A host of an earlier release is not protected. With no janitor running, the first host to start decides between two copies that have the same mark.
+A host of an earlier release is not protected, nor is one on a live replica that gets a mark before the host looks. With no janitor running, the first host to start decides between two copies that have the same mark.
 
 **Test.** `TestAHostOnAnEarlierCopyOfTheStoreTakesNoWork` and `TestOnlyAJanitorChoosesANewClustersStore` in [right_store_test.go](../../test/bugs/right_store_test.go) failed without the fix.
 [store_proof_test.go](../../internal/ledger/store_proof_test.go) has the races.
