@@ -25,8 +25,8 @@ type Sandbox struct {
 	// pausedIn is the generation that its last pause found.
 	pausedIn uint64
 	host     string
-	// impatient is as in api.Target.
-	impatient atomic.Bool
+	// These are as in api.Target.
+	impatient, passive atomic.Bool
 }
 
 // Sandbox returns a handle, with no call.
@@ -53,7 +53,7 @@ func (s *Sandbox) Host() string {
 
 // Target opens one raw call to the sandbox, with a fresh key.
 func (s *Sandbox) Target() *api.Target {
-	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load()}
+	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load(), Passive: s.passive.Load()}
 }
 
 // targetAfter opens the next call of an operation in pieces, which must find the state that the last one did. last may be nil.
@@ -65,6 +65,9 @@ func (s *Sandbox) targetAfter(last *api.GuestResponse) *api.Target {
 
 // BeImpatient makes the handle's calls fail with api.Interrupted once they have waited a second for somebody else to resume the sandbox.
 func (s *Sandbox) BeImpatient() { s.impatient.Store(true) }
+
+// BePassive keeps the handle's calls from resuming a paused sandbox.
+func (s *Sandbox) BePassive() { s.passive.Store(true) }
 
 // observe notes the generation of an answer, if it is the handle's first.
 func (s *Sandbox) observe(generation uint64) {

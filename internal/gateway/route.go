@@ -130,7 +130,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 				return err
 			}
 			p = owner
-			awaitsOthers := p == nil && (record.OnHold || begun != nil && *begun && !record.Displaced)
+			awaitsOthers := p == nil && (record.OnHold || target.Passive || begun != nil && *begun && !record.Displaced)
 			if awaitsOthers && target.Impatient && time.Since(reached) > time.Second {
 				return api.Errorf(api.Interrupted, "the call was interrupted: sandbox %s has been paused for over a second", id)
 			}

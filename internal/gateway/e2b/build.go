@@ -227,7 +227,7 @@ func (b *build) base(ctx context.Context) (*api.Image, error) {
 	if b.recipe.Force {
 		return b.builder.Pull(ctx, from, login, b)
 	}
-	return b.builder.Image(ctx, from, login, b)
+	return b.builder.From(ctx, from, login, b)
 }
 
 func (b *build) baseTemplate(ctx context.Context, reference string) (*api.Image, error) {

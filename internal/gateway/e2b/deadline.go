@@ -117,7 +117,7 @@ func (g *guest) excuse(ctx context.Context, f *following) string {
 		return "its sandbox is paused, or its host does not answer"
 	}
 	// Begun keeps this from undoing a pause.
-	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: *command, FromNow: true, Begun: true})
+	stream, err := g.yard.Guest.Attach(ctx, &api.AttachRequest{Target: g.box.Target(), Command: *command, FromNow: true, Begun: true, Leave: true})
 	if err != nil {
 		return "the cluster does not answer for it"
 	}

@@ -137,6 +137,8 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	g := &guest{Handler: h, box: h.sandbox(id)}
+	// Or the first bytes of the answer would make an HTTP/1 server discard some of the request. HTTP/2 needs no such word.
+	_ = http.NewResponseController(w).EnableFullDuplex()
 	e := &exchange{client: r.Context()}
 	e.answer.midway.Store(true)
 	(&httputil.ReverseProxy{

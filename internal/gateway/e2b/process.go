@@ -111,6 +111,7 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 		exec.Timeout = durationpb.New(max(time.Until(deadline), time.Millisecond))
 	}
 	out := f.timed(outputTo(e, req.Pty != nil))
+	out.Leaves = true
 	result, err := g.box.Exec(guarded, exec, out)
 	return sendEnd(guarded, e, out, result, err)
 }
@@ -126,6 +127,7 @@ func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *even
 	}
 	f.command.Store(&command.Command)
 	out := f.timed(outputTo(e, command.Pty))
+	out.Leaves = true
 	result, err := g.box.AttachFromNow(guarded, command.Command, out)
 	return sendEnd(guarded, e, out, result, err)
 }

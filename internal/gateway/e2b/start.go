@@ -54,10 +54,11 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 		}
 		go func() {
 			result, err := box.Attach(ctx, started.Command, client.Output{Stdout: b, Stderr: b})
-			if interruption := api.Verdict(result.Exit, nil); interruption != nil {
-				fail(interruption)
-			} else if err == nil && result.Exit.Code != 0 {
-				fail(fmt.Errorf("the start command failed with exit status %d", result.Exit.Code))
+			switch interruption := api.Verdict(result.Exit, nil); {
+			case interruption != nil || result.Exit == nil:
+				fail(cmp.Or(interruption, err))
+			case result.Exit.Code != 0:
+				fail(errors.Join(fmt.Errorf("the start command failed with exit status %d", result.Exit.Code), err))
 			}
 		}()
 	}
@@ -65,6 +66,9 @@ func (b *build) boot(ctx context.Context, box *client.Sandbox) error {
 		check := b.shellIn(b.start.workdir, b.start.ready, b.start.user)
 		check.Unlogged = true
 		result, err := box.Exec(ctx, check, client.Output{Stdout: b, Stderr: b})
+		if err == nil && result.Exit.OomKills > 0 { // as of a server that the start command has left running
+			err = api.Errorf(api.OutOfMemory, "a process was killed, as the template passed its memory limit")
+		}
 		if err = cmp.Or(err, api.Verdict(result.Exit, nil)); err != nil || result.Exit.Code == 0 {
 			return cmp.Or(context.Cause(ctx), err)
 		}

@@ -94,7 +94,9 @@ func (g *guest) look(ctx context.Context, w *watch) ([]object, error) {
 		_, still := seen[name]
 		report(!still, "REMOVE", name, nil)
 	}
-	w.Seen = seen
+	if err == nil {
+		w.Seen = seen
+	}
 	return changes, err
 }
 
@@ -103,6 +105,9 @@ func (g *guest) watchDir(ctx context.Context, req *watchRequest, e *events) erro
 	if err != nil {
 		return err
 	}
+	// A watch must not undo a pause, not even one that is under way as it looks.
+	g.box.BePassive()
+	g.box.BeImpatient()
 	for err = e.begin(object{"start": object{}}, object{"keepalive": object{}}); err == nil; {
 		select {
 		case <-ctx.Done():
@@ -110,13 +115,15 @@ func (g *guest) watchDir(ctx context.Context, req *watchRequest, e *events) erro
 		case <-time.After(watchEvery):
 		}
 		var box *api.Sandbox
-		// Looking would resume it, and a watch must not undo a preemption.
 		if box, err = g.find(ctx, g.box.ID); err != nil || box.State == api.Sandbox_PAUSED {
 			continue
 		}
 		g.memory.Close() // this look takes the place of the last
 		var changes []object
-		for changes, err = g.look(ctx, w); err == nil && len(changes) > 0; changes = changes[1:] {
+		if changes, err = g.look(ctx, w); api.KindOf(err) == api.Interrupted { // by a pause
+			changes, err = nil, nil
+		}
+		for ; err == nil && len(changes) > 0; changes = changes[1:] {
 			err = e.send(object{"filesystem": changes[0]})
 		}
 	}

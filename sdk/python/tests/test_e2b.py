@@ -582,3 +582,50 @@ def test_one_who_connects_late_gets_the_exit_code(sandbox):
     with pytest.raises(e2b.CommandExitException) as caught:
         sandbox.commands.connect(command.pid).wait()
     assert caught.value.exit_code == 3
+
+
+def test_a_job_does_not_wait_for_a_caller_that_has_disconnected(sandbox):
+    """CN-15."""
+    job = "until [ -e go ]; do sleep 0.05; done; head -c 50M /dev/zero; touch done"
+    sandbox.commands.run(job, background=True, timeout=0).disconnect()
+    sandbox.commands.run("touch go; until [ -e done ]; do sleep 0.05; done", timeout=45)
+
+
+async def test_a_watch_undoes_no_pause(labels):
+    """GO-1. With so many directories, a look is nearly always under way."""
+    async with await AsyncSandbox.create(metadata=labels) as sandbox:
+        await sandbox.commands.run("mkdir work; cd work; seq 2000 | xargs mkdir; head -c 50M /dev/urandom >data")
+        events = asyncio.Queue()
+        watch = await sandbox.files.watch_dir("work", events.put_nowait, timeout=0, recursive=True)
+        await asyncio.sleep(0.3)
+        assert await sandbox.pause()
+        await asyncio.sleep(2)
+        assert (await sandbox.get_info()).state == SandboxState.PAUSED
+        await (await sandbox.connect()).files.write("work/new", "")
+        assert (await events.get()).name == "new"
+        await watch.stop()
+
+
+def test_a_program_that_answers_early_gets_the_whole_request(sandbox):
+    """GO-10."""
+    server = "import socket; s = socket.create_server(('', 8000)); print(flush=True); c = s.accept()[0]\n"
+    server += "got = c.recv(9999); c.sendall(b'HTTP/1.1 200 OK\\r\\n\\r\\n')\n"
+    server += "while not got.endswith(b'!'): got += c.recv(9999) or b'!'\nprint(got.count(0))"
+    sandbox.files.write("/tmp/server.py", server)
+    command = sandbox.commands.run("python3 /tmp/server.py", background=True)
+    next(iter(command))
+    gateway = urllib.parse.urlsplit(os.environ["E2B_API_URL"])
+    headers = f"Host: {sandbox.get_host(8000)}\r\ne2b-traffic-access-token: {sandbox.traffic_access_token}"
+    with socket.create_connection((gateway.hostname, gateway.port), 30) as client:
+        client.sendall(f"POST / HTTP/1.1\r\n{headers}\r\nContent-Length: 100001\r\n\r\n".encode())
+        assert client.recv(9999).startswith(b"HTTP/1.1 200")
+        client.sendall(bytes(100_000) + b"!")
+        assert command.wait().stdout.split() == ["100000"]
+
+
+def test_a_start_command_that_is_killed_for_memory_fails_the_build():
+    """GO-11."""
+    start = 'exec flock /tmp/lock python3 -c \'open("/tmp/up", "w"); b"x" * (400 << 20)\''
+    ready = "until [ -e /tmp/up ]; do sleep 0.05; done; flock /tmp/lock sleep 5"
+    with pytest.raises(e2b.BuildException, match="memory limit"):
+        Template.build(Template().from_template("base").set_start_cmd(start, ready), "too-large", memory_mb=256)
