@@ -32,7 +32,10 @@ const (
 	// maxCalls is how many calls a client may have open on a connection. A server allows as many again for those that were cancelled.
 	maxCalls = 1 << 16
 	// maxHeld bounds what a Route's open calls make the server hold: their bodies, and callBytes each.
+	// A server counts bodies, and heads beyond usualHead, and again allows twice as much.
 	maxHeld, callBytes = 32 << 20, 16 << 10
+	// maxHead bounds a request's head, in which each field counts for fieldBytes more than its text.
+	maxHead, usualHead, fieldBytes = 64 << 10, 1 << 10, 128
 )
 
 type kind byte
@@ -91,6 +94,12 @@ func appendHead(to []byte, first string, header http.Header) []byte {
 		}
 	}
 	return append(to, '\n')
+}
+
+// headCost returns about what the head of a payload takes once it is parsed.
+func headCost(payload []byte) int {
+	text, _, _ := bytes.Cut(payload, []byte("\n\n"))
+	return len(text) + fieldBytes*bytes.Count(text, []byte("\n"))
 }
 
 func cutHead(payload []byte) (first string, header http.Header, rest []byte, err error) {

@@ -80,6 +80,7 @@ type serverConn struct {
 
 	callsMu sync.Mutex
 	answers map[uint64]*answer
+	held    int // by all of those
 }
 
 func (c *serverConn) receive(k kind, call uint64, payload []byte) error {
@@ -107,8 +108,13 @@ func (c *serverConn) receive(k kind, call uint64, payload []byte) error {
 }
 
 func (c *serverConn) openLocked(call uint64, payload []byte) error {
+	cost := headCost(payload)
+	if cost > maxHead {
+		return errProtocol
+	}
 	path, header, body, err := cutHead(payload)
-	if err != nil || !strings.HasPrefix(path, callPrefix) || len(body) > maxBody {
+	holds := len(body) + max(cost-usualHead, 0)
+	if c.held += holds; err != nil || !strings.HasPrefix(path, callPrefix) || len(body) > maxBody || c.held > 2*(maxHeld+maxBody) {
 		return errProtocol
 	}
 	for _, name := range credentials {
@@ -116,7 +122,7 @@ func (c *serverConn) openLocked(call uint64, payload []byte) error {
 			header[name] = values
 		}
 	}
-	a := &answer{conn: c, call: call, header: http.Header{}, granted: make(chan struct{}, 1)}
+	a := &answer{conn: c, call: call, holds: holds, header: http.Header{}, granted: make(chan struct{}, 1)}
 	a.ctx, a.cancel = context.WithCancel(c.values)
 	a.window.Store(window)
 	c.answers[call] = a
@@ -147,6 +153,7 @@ func (*requestBody) Close() error { return nil }
 type answer struct {
 	conn    *serverConn
 	call    uint64
+	holds   int
 	ctx     context.Context
 	cancel  context.CancelFunc
 	window  atomic.Int64
@@ -193,6 +200,7 @@ func (a *answer) finish(last kind) {
 	a.conn.callsMu.Lock()
 	defer a.conn.callsMu.Unlock()
 	delete(a.conn.answers, a.call)
+	a.conn.held -= a.holds
 }
 
 // growStack gives a new goroutine the stack that a call needs, while there is next to nothing to copy.
