@@ -63,13 +63,16 @@ func (j *jobs) reviewStandstill() {
 	}
 	ran := process.RanSince(since)
 	var sessions []uint32
+	live := map[uint32]bool{}
 	for thread, session := range r.threads() {
-		if ran(thread) {
+		if live[session] = true; ran(thread) {
 			sessions = append(sessions, session)
 		}
 	}
+	awaited, ended := s.commands.RanSince(since, func(session uint32) bool { return live[session] })
+	sessions = append(sessions, ended...)
 	// If it was not for us, init has run to reap a job that is gone.
-	if activity.LastCall.Before(since) && !s.is(starting) && !s.commands.RanSince(since) && ran(r.jail.PID()) {
+	if activity.LastCall.Before(since) && !s.is(starting) && !awaited && ended == nil && ran(r.jail.PID()) {
 		sessions = append(sessions, 0)
 	}
 	s.commands.MarkHeldUp(since, sessions)

@@ -24,6 +24,7 @@ print(*(log.recv(999).split()[-1].decode() for _ in range(2)))`
 	equal(t, b.attach("k").out(), "before after\n")
 	equal(t, b.sh("echo $(ls /dev); ! (rm /dev/null || chmod 0 /dev/zero || mv /dev /gone) 2>/dev/null && stat -c %F /dev/null"),
 		"fd full log net null ptmx pts random shm stderr stdin stdout tty urandom zero\ncharacter special file\n")
+	b.sh("touch /dev/null") // US-6
 	equal(t, y.create(t, nil).sh("[ ! -e /dev/log ] && [ ! -e /dev/net ]"), "")
 }
 

@@ -45,6 +45,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	}
 	threads := make(map[int]seenThread, len(w.threads))
 	var ran time.Duration
+	var resting []int
 	cores := coreUse{}
 	for _, id := range r.jail.Cgroup().ThreadIDs() {
 		was := w.threads[id]
@@ -53,6 +54,9 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 			continue
 		}
 		threads[id] = t
+		if t.wait == stall.Asleep && t.since.Equal(now) && id != r.jail.PID() {
+			resting = append(resting, id)
+		}
 		ran += max(t.ran-was.ran, 0)
 		cores.add(id, max(t.ran-was.ran, 0), delayed)
 		look.Threads[t.wait]++
@@ -61,6 +65,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 			look.Unbroken = max(look.Unbroken, now.Sub(t.since))
 		}
 	}
+	r.processes.NoteAsleep(resting, func(id int) bool { _, ok := threads[id]; return ok })
 	// Processes that began and ended between two looks have left only their CPU time. They are taken to have waited as the others did.
 	unseen := max(look.Used-ran, 0)
 	likely := time.Duration(look.Threads[stall.Runnable])*elapsed - look.Used

@@ -205,14 +205,18 @@ func TestADaemonThatStoodStillMarksWhatRanMeanwhile(t *testing.T) {
 	busy, ended, idle := y.create(t, nil), y.create(t, nil), y.create(t, nil)
 	busy.leave("", "while True: time.sleep(0.1)")
 	ended.leave("", "signal.pause()")
+	started := y.create(t, nil) // SD-20
+	started.must(&api.ExecRequest{Argv: []string{"sleep", "1000"}, Background: true})
 	idle.leave("", "signal.pause()")
 	idle.settle()
 	time.Sleep(100 * time.Millisecond) // the scheduler's clocks are a little behind
 
 	y.stop() // its loops would notice a missing beat at once, where those of a daemon that is stopped cannot
 	y.stalls.Beat()
-	for thread := range ended.current().threads() {
-		check(t, unix.Kill(thread, unix.SIGKILL))
+	for _, b := range []box{ended, started} {
+		for thread := range b.current().threads() {
+			check(t, unix.Kill(thread, unix.SIGKILL))
+		}
 	}
 	time.Sleep(longFault)
 	y.stalls.Beat()
@@ -224,6 +228,7 @@ func TestADaemonThatStoodStillMarksWhatRanMeanwhile(t *testing.T) {
 	equal(t, idle.nextIsInterrupted(), false)
 	equal(t, busy.nextIsInterrupted(), true)
 	equal(t, ended.nextIsInterrupted(), true)
+	equal(t, started.nextIsInterrupted(), true)
 }
 
 func TestResettingAJobsConnectionInterruptsTheNextCommand(t *testing.T) {

@@ -134,10 +134,20 @@ func (t *Table) harmLocked(reason string) {
 	t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
 }
 
-// RanSince reports whether a command has been running at any time since then.
-func (t *Table) RanSince(since time.Time) bool {
+// RanSince reports whether a caller has been waiting for a command at any time since then. Nobody need wait for a
+// background command, so it also returns the sessions of those that have ended since, or that lives says are gone.
+func (t *Table) RanSince(since time.Time, lives func(session uint32) bool) (awaited bool, ended []uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	sinceNs := t.now() - int64(time.Since(since))
-	return slices.ContainsFunc(t.list, func(c *command) bool { return c.running() || c.EndedNs >= sinceNs })
+	for _, c := range t.list {
+		switch {
+		case !c.running() && c.EndedNs < sinceNs:
+		case !c.Background:
+			awaited = true
+		case !c.running() || !lives(c.Info.Pid):
+			ended = append(ended, c.Info.Pid)
+		}
+	}
+	return awaited, ended
 }

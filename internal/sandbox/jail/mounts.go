@@ -67,11 +67,11 @@ func newTmpfs() (int, error) {
 }
 
 // newTemplate returns the zygote's root as a detached mount.
-func newTemplate() (int, error) { return newReadOnly(fillTemplate) }
+func newTemplate() (int, error) { return newFilled(unix.MOUNT_ATTR_RDONLY, fillTemplate) }
 
-// newDevices returns one jail's device nodes as a detached mount.
+// newDevices returns one jail's device nodes as a detached mount. They are the host's root's, so all that a program can change is their times.
 func newDevices() (int, error) {
-	return newReadOnly(func(root string) error {
+	return newFilled(0, func(root string) error {
 		var errs []error
 		for name, number := range devices.Numbers {
 			errs = append(errs, unix.Mknod(root+name, unix.S_IFCHR, int(number)), os.Chmod(root+name, 0o666))
@@ -80,13 +80,13 @@ func newDevices() (int, error) {
 	})
 }
 
-func newReadOnly(fill func(root string) error) (int, error) {
+func newFilled(attributes uint64, fill func(root string) error) (int, error) {
 	mount, err := newTmpfs()
 	if err != nil {
 		return -1, err
 	}
 	if err = fill(fmt.Sprintf("/proc/self/fd/%d/", mount)); err == nil {
-		err = unix.MountSetattr(mount, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+		err = unix.MountSetattr(mount, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: attributes})
 	}
 	if err != nil {
 		closeAll(mount)

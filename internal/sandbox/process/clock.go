@@ -62,6 +62,7 @@ type observation struct {
 	cpu      int
 	switches uint64
 	wchan    string
+	frozen   bool // since then, so its timeout may be over
 }
 
 func observe(tid int) (o observation) {
@@ -86,7 +87,7 @@ func observe(tid int) (o observation) {
 }
 
 func (o *observation) addTimes(tid int) {
-	if stat, err := tracee.ReadStat(tid); err == nil && stat.State == 'S' {
+	if stat, err := tracee.ReadStat(tid); err == nil && (stat.State == 'S' || stat.State == 'D') { // as cgroup v1 shows one that is frozen
 		o.cpu = int(stat.Field(39))
 		o.lastRan, o.switches = readSched(tid)
 	}

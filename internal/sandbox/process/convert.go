@@ -36,6 +36,7 @@ type intervention struct {
 	remapping *pager.Remapping
 	// discards is set for a MADV_FREE that is to be made as MADV_DONTNEED. That needs no other thread to be stopped.
 	discards bool
+	onBase   bool // where the kernel would refuse it
 	// refusal is set for a call that must not be made.
 	refusal unix.Errno
 }
@@ -199,8 +200,11 @@ func (s *Sandbox) intervene(n *notice, planFor callPlanner) {
 		defer cancel()
 		t, err := st.interruptOnceFree(ctx, int(n.tid), int(n.tid))
 		switch { // if it failed, a debugger in the sandbox is tracing it
-		case err != nil && plan.discards:
+		case err != nil && plan.onBase:
 			n.succeed(0) // the pages stay
+			return nil
+		case err != nil && plan.discards:
+			n.proceed()
 			return nil
 		case err != nil:
 			n.fail(unix.ENOMEM)

@@ -242,7 +242,7 @@ func moveThread(t *thread, move func(uint64) uint64) {
 	}
 	to := move(r.Rip)
 	if t.sleep.interrupted {
-		t.sleep.ip = to
+		t.sleep.ip, r.Rcx = to, r.Rcx+to-r.Rip
 	} else if to != r.Rip {
 		r.Orig_rax = ^uint64(0)
 	}

@@ -74,7 +74,8 @@ func (s *Sandbox) untilWake(tid int, clocks offsets, clock *schedClock) time.Dur
 		s.mu.Lock()
 		known := s.sleeps[tid]
 		s.mu.Unlock()
-		if known.standsFor(o.call) {
+		// The note may be of an earlier sleep. It then errs on the safe side, until its time has passed.
+		if known.mayStandFor(o.call) && (known.deadline == 0 || known.left() > 0) {
 			return known.untilWake(tid, clocks)
 		}
 		sl.nr = guessRestarted(tid, o.call, o.wchan)

@@ -21,7 +21,8 @@ import (
 // ServeNotices answers a seccomp listener until its filter has no users, and then closes it.
 //
 // These calls could tell paged memory from the anonymous memory that it stands for, and the filter must report them:
-//   - madvise with MADV_FREE, which fails on a mapping of a base. We have the thread discard the pages at once.
+//   - madvise with MADV_FREE, which fails on a mapping of a base, and elsewhere leaves pages that a capture takes for live ones.
+//     We have the thread discard the pages at once.
 //   - madvise with MADV_WIPEONFORK, which would fail or leave a child its parent's pages. We first make the memory plain.
 //   - mremap. The pager can follow it only while no other thread runs, so we stop the others and make the call.
 //   - ptrace, when it starts to trace. A debugger cannot wait for the pager, so we first bring every page in.
@@ -119,8 +120,6 @@ func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering turn) {
 		later(func() { s.intervene(n, s.planRemap) })
 	case int32(n.args[2]) == unix.MADV_WIPEONFORK:
 		later(func() { s.intervene(n, s.planWipe) })
-	case !s.hasBases():
-		n.proceed()
 	default:
 		later(func() { s.intervene(n, s.planFree) })
 	}
@@ -276,32 +275,26 @@ func (s *Sandbox) standsFor(m tracee.Mapping, limits span) (anonymous, segments 
 	return pages{m.Range}.minus(segments).within(limits), segments.within(limits)
 }
 
-func (s *Sandbox) hasBases() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.bases) > 0
-}
-
-// planFree is for MADV_FREE. The kernel may discard such pages whenever it likes, so on a base we do that at once.
+// planFree is for MADV_FREE. The kernel may discard such pages whenever it likes, so we do that at once.
 func (s *Sandbox) planFree(n *notice) (plan intervention, err error) {
 	fd, err := tracee.Open(int(n.tid), "maps", unix.O_RDONLY)
 	if err != nil {
 		return plan, nil //nolint:nilerr // it has been killed
 	}
 	defer unix.Close(fd)
-	limits, onFile := n.span(), false
+	limits, onBase, onFile := n.span(), false, false
 	for m, err := queryMapping(fd, limits.Start); err == nil && m.Start < limits.End; m, err = queryMapping(fd, m.End) {
 		anonymous, segments := s.standsFor(m, limits)
 		if segments != nil {
 			return intervention{refusal: unix.EINVAL}, nil
 		}
-		plan.discards = plan.discards || anonymous != nil
+		onBase = onBase || anonymous != nil
 		onFile = onFile || anonymous == nil && !isAnonymous(&m)
 	}
-	if plan.needed = plan.discards; plan.discards && onFile {
+	if onBase && onFile {
 		return intervention{refusal: unix.EINVAL}, nil
 	}
-	return plan, nil
+	return intervention{needed: !onFile, discards: !onFile, onBase: onBase}, nil
 }
 
 // debuggerPatience bounds the wait for a sandbox's memory. What is still absent then, a debugger cannot read.

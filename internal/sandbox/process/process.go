@@ -129,6 +129,7 @@ type Sandbox struct {
 	// starting is for programs that get their stubs, which may block one too.
 	starting turn
 	detours  detours
+	sleepers sleepers
 	// life ends with Close.
 	life    context.Context
 	endLife func()

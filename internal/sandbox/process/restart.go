@@ -126,8 +126,8 @@ type sleep struct {
 	deadline    int64 // of its relative timeout, if it has one
 }
 
-// standsFor reports whether c, a restart_syscall, continues this sleep.
-func (s sleep) standsFor(c call) bool { return s.interrupted && s.ip == c.ip && s.args == c.args }
+// mayStandFor reports whether c, a restart_syscall, continues this sleep or a later one like it.
+func (s sleep) mayStandFor(c call) bool { return s.interrupted && s.ip == c.ip && s.args == c.args }
 
 func (s *Sandbox) noteSleep(tid int, sl sleep) {
 	s.mu.Lock()
@@ -187,10 +187,14 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 		return sleep{}
 	}
 	if c.nr == unix.SYS_RESTART_SYSCALL {
-		if known.standsFor(c) {
+		switch {
+		case !known.mayStandFor(c):
+			c.nr = guessRestarted(t.TID, c, t.before.wchan)
+		case t.SleptOn:
 			return known
+		default:
+			c.nr = known.nr
 		}
-		c.nr = guessRestarted(t.TID, c, t.before.wchan)
 	}
 	s := sleep{call: c, interrupted: true}
 	limit, timed := c.relative()
@@ -250,7 +254,7 @@ func (t *thread) noteAsleepSince(c call, clock *schedClock) {
 
 // deadlineOf returns when a timeout of the thread's call ends. That may be late, but is never early.
 func (t *thread) deadlineOf(whole int64) int64 {
-	if t.asleepSince != 0 && t.asleepSince+whole > t.at {
+	if t.asleepSince != 0 && (t.asleepSince+whole > t.at || t.before.frozen) {
 		return min(monotonic(), t.asleepSince) + whole
 	}
 	return monotonic() + whole

@@ -21,6 +21,8 @@ func runScripted(t *testing.T, compile, name string) {
 			case control:
 			case line == "do offload":
 				b.offload()
+			case line == "do stop":
+				b.standStill(t.Context(), func() {})
 			case line == "do snapshot":
 				b.capture(true)
 			case line == "do pause":

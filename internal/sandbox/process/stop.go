@@ -125,7 +125,7 @@ func isTracedByAnother(tid int) bool {
 }
 
 func (st *stopper) interrupt(tid int) (*thread, error) {
-	before := observe(tid)
+	before := st.sandbox.sleepers.beforeFreeze(tid, observe(tid))
 	if before.blocked && before.call.receives() {
 		before.addTimes(tid)
 	}

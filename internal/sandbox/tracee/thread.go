@@ -33,6 +33,8 @@ type Thread struct {
 	Mask uint64
 	// StopSignal is the signal that holds the thread in a job control stop, or zero.
 	StopSignal unix.Signal
+	// SleptOn says that it is still in the restart_syscall into which we last let it go.
+	SleptOn bool
 
 	tracer   *Tracer
 	state    state
@@ -154,6 +156,7 @@ func (t *Thread) settle(status unix.WaitStatus) error {
 	}
 	err := errors.Join(getRegs(t.TID, &t.Regs), sigmask(unix.PTRACE_GETSIGMASK, t.TID, &t.Mask))
 	t.found = t.Regs
+	t.SleptOn = unmarkRestart(&t.Regs)
 	return err
 }
 
@@ -272,7 +275,8 @@ func (t *Thread) reload() error {
 	if t.options == 0 && (getRegs(t.TID, &now) != nil || now != t.found) {
 		return ErrGone // it was killed, perhaps by the exec of the thread that now has its id
 	}
-	err := errors.Join(setRegs(t.TID, &t.Regs), sigmask(unix.PTRACE_SETSIGMASK, t.TID, &t.Mask))
+	regs := markRestart(t.Regs)
+	err := errors.Join(setRegs(t.TID, &regs), sigmask(unix.PTRACE_SETSIGMASK, t.TID, &t.Mask))
 	for _, sig := range t.deferred {
 		_, _, _ = unix.Syscall(unix.SYS_TKILL, uintptr(t.TID), uintptr(sig), 0)
 	}

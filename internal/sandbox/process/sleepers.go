@@ -1,0 +1,75 @@
+package process
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+)
+
+// A cgroup's freeze rouses a thread, so the scheduler no longer knows when its timeout began. And a freeze cannot wait for us
+// to look. So threads are observed soon after they have fallen asleep. See journal/bugs/freeze-restarts-timeouts.md.
+
+// sleepers are a sandbox's. The lock is a leaf.
+type sleepers struct {
+	mu       sync.Mutex
+	looking  bool
+	unseen   map[int]bool
+	observed map[int]observation
+}
+
+// NoteAsleep is told of the threads that have fallen asleep since the last time. lives tells which others are still there. It does not wait.
+func (s *Sandbox) NoteAsleep(tids []int, lives func(tid int) bool) {
+	all := &s.sleepers
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.observed == nil {
+		all.unseen, all.observed = map[int]bool{}, map[int]observation{}
+	}
+	maps.DeleteFunc(all.observed, func(tid int, _ observation) bool { return !lives(tid) })
+	maps.DeleteFunc(all.unseen, func(tid int, _ bool) bool { return !lives(tid) })
+	for _, tid := range tids {
+		all.unseen[tid] = true
+	}
+	if len(all.unseen) > 0 && !all.looking {
+		all.looking = true
+		go s.contain(all.look) // reading can wait for an exec
+	}
+}
+
+func (all *sleepers) look() {
+	all.mu.Lock()
+	for len(all.unseen) > 0 {
+		tids := all.unseen
+		all.unseen = map[int]bool{}
+		for tid := range tids {
+			all.mu.Unlock()
+			o := observe(tid)
+			timed := o.lastRan != 0 && !isFrozenOutsideCall(tid)
+			if all.mu.Lock(); timed {
+				all.observed[tid] = o
+			}
+		}
+	}
+	all.looking = false
+	all.mu.Unlock()
+}
+
+// beforeFreeze gives an observation of a thread that a freeze has roused the times of its sleep. noteAsleepSince checks that
+// the freeze is all that it has blocked for since.
+func (all *sleepers) beforeFreeze(tid int, o observation) observation {
+	all.mu.Lock()
+	earlier, ok := all.observed[tid]
+	all.mu.Unlock()
+	if ok && earlier.call == o.call && isFrozenOutsideCall(tid) {
+		earlier.switches, earlier.frozen = earlier.switches+1, true
+		return earlier
+	}
+	return o
+}
+
+func isFrozenOutsideCall(tid int) bool {
+	wchan, _ := tracee.ReadFile(tid, "wchan") // empty if it has gone
+	return slices.Contains([]string{"__refrigerator", "do_freezer_trap", "get_signal"}, wchan)
+}
