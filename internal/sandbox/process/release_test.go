@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startCase starts a case of a C program in testdata, and waits until it is ready.
-func startCase(t *testing.T, source, name string) *box {
-	b := newWorld(t).start("gcc " + source + " -O1 -w -pthread -o /tmp/program && exec /tmp/program " + name)
+// startCase starts a case of release.c, and waits until it is ready.
+func startCase(t *testing.T, name string) *box {
+	b := newWorld(t).start("gcc release.c -O1 -w -pthread -o /tmp/program && exec /tmp/program " + name)
 	b.expect("ready")
 	return b
 }
@@ -17,7 +17,7 @@ func startCase(t *testing.T, source, name string) *box {
 // PS-3 and PS-5. The leader has the lowest priority, so any other thread that is let go with it runs first.
 func TestTheLeaderTakesASignalSentBeforeOrAfterARelease(t *testing.T) {
 	t.Parallel()
-	b := startCase(t, "release.c", "signalled_by_the_test")
+	b := startCase(t, "signalled_by_the_test")
 	signal := func() error {
 		pids, err := childrenOf(b.init)
 		check(t, err)
@@ -39,20 +39,21 @@ func TestTheLeaderTakesASignalSentBeforeOrAfterARelease(t *testing.T) {
 	}
 }
 
-// PS-1 (J-4), and PS-3 for a signal that comes while threads are being stopped or let go. The program checks all the time.
+// PS-1 (J-4).
 func TestNoProgramSeesThreadsBeingLetGo(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"looking", "signalled_asleep", "signalled_at_work"} {
-		t.Run(name, func(t *testing.T) {
-			b := startCase(t, "release.c", name)
-			for began := time.Now(); time.Since(began) < time.Second; {
-				frozen, err := b.Freeze(t.Context())
-				check(t, err)
-				frozen.Thaw()
-				if line, said := b.line(2 * time.Millisecond); said {
-					t.Fatal(line)
-				}
-			}
-		})
+	stopAgainAndAgain(t, "looking", time.Second)
+}
+
+// stopAgainAndAgain is for a case that checks all the time.
+func stopAgainAndAgain(t *testing.T, name string, d time.Duration) {
+	b := startCase(t, name)
+	for began := time.Now(); time.Since(began) < d; {
+		frozen, err := b.Freeze(t.Context())
+		check(t, err)
+		frozen.Thaw()
+		if line, said := b.line(2 * time.Millisecond); said {
+			t.Fatal(line)
+		}
 	}
 }

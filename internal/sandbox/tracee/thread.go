@@ -15,7 +15,6 @@ const (
 	stopping state = iota // asked to stop, and not seen to have
 	stopped
 	running // in calls of ours
-	watched // in its own code; see handover.go
 	released
 )
 
@@ -44,16 +43,11 @@ type Thread struct {
 	doorbell unix.Signal   // ends a batch
 	deferred []unix.Signal // arrived during our calls, to be sent again
 	halted   bool          // job control has stopped it at some time
-	inCall   bool          // it has stopped elsewhere than in the kernel's loop for signals
 
 	// The rest is for its release.
-	leader     *Thread // of its process, if that is another thread, and ours
-	leads      bool    // it is some thread's leader
-	signalled  bool    // and a signal waits for it
-	maySteal   bool    // it could run a handler in its leader's place
-	ownSignals uint64  // were pending for it alone
-	owed       map[unix.Signal]*siginfo
-	backAfter  time.Duration // of its own running
+	leader    *Thread       // of its process, if that is another thread, and ours
+	leads     bool          // it is some thread's leader
+	backAfter time.Duration // of its own running
 }
 
 func (tr *Tracer) track(tid int) *Thread {
@@ -172,7 +166,6 @@ func (t *Thread) wait(flags int) (status unix.WaitStatus, ok bool, err error) {
 		case err == nil && status.Stopped() && event(status) != unix.PTRACE_EVENT_EXIT:
 			t.state = stopped
 			t.halted = t.halted || event(status) == unix.PTRACE_EVENT_STOP && status.StopSignal() != unix.SIGTRAP
-			t.inCall = status.StopSignal() == callStop || event(status) != 0 && event(status) != unix.PTRACE_EVENT_STOP
 			return status, true, nil
 		case err == nil && status.Stopped():
 			_ = ptrace(unix.PTRACE_DETACH, t.TID, 0, 0)
@@ -266,11 +259,6 @@ func (t *Thread) Detach() error {
 		return nil
 	}
 	defer t.release(0)
-	return t.reload()
-}
-
-// reload gives a stopped thread Regs and Mask.
-func (t *Thread) reload() error {
 	var now unix.PtraceRegs
 	if t.options == 0 && (getRegs(t.TID, &now) != nil || now != t.found) {
 		return ErrGone // it was killed, perhaps by the exec of the thread that now has its id

@@ -78,9 +78,7 @@ func (tr *Tracer) closeAfter(last func()) {
 	_ = tr.Do(func() (err error) {
 		last()
 		for _, t := range tr.threads {
-			if t.state != watched {
-				_ = t.Detach() // fails only for threads that are gone or have never stopped
-			}
+			_ = t.Detach() // fails only for threads that are gone or have never stopped
 		}
 		if tr.stillTraces() {
 			ended, err = unix.PidfdOpen(unix.Gettid(), unix.PIDFD_THREAD) // without it, the next to attach waits
