@@ -1,0 +1,11 @@
+# A recursive E2B watch dies when a directory becomes a file
+
+**Ids:** GO-19, which is open. **Found by** the independent check of afa1f0ce.
+
+**How it showed.** The watch ended with "not a directory", and reported no later change.
+
+**Cause.** Its walk forgives only `NotFound` for a directory that has gone meanwhile.
+
+**Status.** No fix has been tried.
+
+**Test.** `test_a_watch_outlives_a_directory_that_becomes_a_file`, expected to fail under `make known`.

@@ -1,0 +1,71 @@
+"""Connections into a sandbox that we cut."""
+
+import contextlib
+import os
+import signal
+import socket
+import time
+import urllib.error
+import urllib.request
+
+import e2b
+import pytest
+
+from .rig import background, begin, control, expect, verdict
+
+pytestmark = pytest.mark.known
+
+SERVER = """
+server = socket.create_server(("", 9000)); open("/ready", "w")
+peer = server.accept()[0]
+"""
+
+
+@pytest.mark.bug("SD-14", "half an answer ended cleanly", sometimes=True)
+def test_a_destroy_resets_a_forwarded_connection(cluster):
+    box = cluster.start().create("base")
+    begin(box, SERVER + "peer.sendall(b'half'); time.sleep(600)")
+    snapshot, end, clean = box.snapshot(), time.monotonic() + 60, []
+
+    def tries():
+        while time.monotonic() < end and not clean:
+            (child,) = snapshot.fork(queue=30)
+            with child.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
+                connection.recv(99)
+                child.destroy()
+                with contextlib.suppress(ConnectionError):
+                    clean.append(connection.recv(99))
+
+    for worker in [background(tries) for _ in range(4)]:
+        worker.result()
+    assert not clean, "half an answer ended cleanly"
+
+
+@pytest.mark.bug("SD-19", r"after its gateway's death: .*\[exit 1\]")
+def test_a_connection_that_dies_with_its_gateway_is_not_scored(cluster):
+    box = cluster.start().create("base")
+    command = begin(box, SERVER + "peer.sendall(b'hello'); assert peer.recv(9)")
+    with box.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
+        connection.recv(9)
+        os.kill(cluster.pid("gateway"), signal.SIGKILL)
+        expect("after its gateway's death", verdict(box.command(command).wait), "excused")
+
+
+@pytest.mark.bug("GO-18", "port is not open")
+def test_a_request_that_a_drain_cuts_is_not_blamed_on_the_port(cluster):
+    yard = cluster.start(hosts=2, memory="1GiB")
+    made = e2b.Sandbox.create()
+    box = yard.sandbox(made.sandbox_id)
+    begin(box, SERVER + r"peer.recv(9999); open('/asked', 'w'); time.sleep(9); peer.send(b'HTTP/1.0 200 OK\r\n\r\n')")
+    to = {"E2b-Sandbox-Id": box.id, "E2b-Sandbox-Port": "9000", "e2b-traffic-access-token": made.traffic_access_token}
+
+    def ask():
+        try:
+            return urllib.request.urlopen(urllib.request.Request(os.environ["FORKYARD_URL"], headers=to)).read()
+        except urllib.error.HTTPError as error:
+            return error.read()
+
+    asking = background(ask)
+    box.exec("until [ -e /asked ]; do sleep 0.1; done", timeout=30)
+    control(cluster.cli("drain", box.info().host).returncode, 0)
+    assert b"port is not open" not in asking.result(60)

@@ -1,0 +1,33 @@
+"""Calls that should work, and fail with an explicit error."""
+
+import asyncio
+
+import e2b
+import pytest
+
+from .rig import expect
+
+pytestmark = pytest.mark.known
+
+
+@pytest.mark.bug("GO-16", "there is no sandbox or snapshot")
+def test_diff_works_for_a_fork_of_a_sandbox(cluster):
+    child = cluster.cli("fork", cluster.start().create("base").id).stdout.strip()
+    expect("diff", cluster.cli("diff", child).stderr, "")
+
+
+@pytest.mark.bug("GO-16", "--files: .*not found")
+def test_files_takes_the_beginning_of_an_id(cluster):
+    saved = cluster.start().create("base").snapshot()
+    expect("--files", cluster.cli("create", "--files", "/opt=" + saved.id[:10]).stderr, "")
+
+
+@pytest.mark.bug("GO-19", "not a directory", sometimes=True)
+async def test_a_watch_outlives_a_directory_that_becomes_a_file(cluster):
+    cluster.start()
+    box, ends = await e2b.AsyncSandbox.create(), []
+    await box.commands.run("mkdir w")
+    await box.files.watch_dir("w", lambda _: None, on_exit=ends.append, recursive=True, timeout=0)
+    await box.commands.run("cd w; while ((SECONDS < 15)); do mkdir -p d/{1..20}/x; rm -r d; touch d; rm d; done")
+    await asyncio.sleep(2)
+    expect("the watch ended", ends, [])

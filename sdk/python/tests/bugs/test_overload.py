@@ -1,0 +1,104 @@
+"""Work within its limits that takes more than a role has."""
+
+import asyncio
+import os
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from forkyard import AsyncClient
+
+from .rig import answer, background, control, expect, outcome, stopped, verdict
+
+pytestmark = pytest.mark.known
+
+
+def peak_mib(pid):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+
+
+def expect_no_loss(siblings, script):
+    calls = [background(outcome, sibling.exec, script, timeout=100) for sibling in siblings]
+    for _ in range(200):
+        ended = [call.result() for call in calls if call.done()]
+        expect("siblings within their limits", [got for got in ended if got.startswith("SandboxLost")][:1], [])
+        if len(ended) == len(calls):
+            return
+        time.sleep(1)
+    raise AssertionError("siblings within their limits: no answer")
+
+
+@pytest.mark.bug("LD-4", "siblings within their limits: .*(out of memory|no answer)", sometimes=True)
+def test_siblings_that_each_read_a_large_file_in_one_call_take_turns(cluster):
+    with cluster.start().create("base", memory_mb=1024) as box:
+        box.exec("yes | head -c 300M >/data; python3 -c pass")
+        snapshot = box.snapshot()
+    load = "import time; data = open('/data', 'rb').read(); time.sleep(2)"
+    expect_no_loss(snapshot.fork(16, queue=60), ["python3", "-c", load])
+
+
+@pytest.mark.bug("LD-5", "siblings within their limits: .*SandboxLost", sometimes=True)
+def test_siblings_that_each_write_a_large_file_in_one_call_are_held(cluster):
+    cluster.volume("hosts", 4096)
+    with cluster.start(memory="3GiB").create("base", memory_mb=1024) as box:
+        box.exec("python3 -c pass")
+        snapshot = box.snapshot()
+    write = """python3 -c "open('/out', 'wb').write(bytes(400 << 20))"; sync; rm /out"""
+    expect_no_loss(snapshot.fork(16, queue=60), write)
+
+
+@pytest.mark.bug("LD-2", "with few descriptors: .*CommandTimeout")
+def test_forked_workers_do_not_use_up_the_daemons_descriptors(cluster):
+    yard = cluster.start()
+    cluster.add_host(wrapper=["prlimit", "--nofile=1024"])
+    with yard.create("base", host="host0") as box:
+        server = "x=$(head -c 1500000 /dev/urandom | base64 -w0); mkfifo /go /never /done; exec 3<>/never"
+        box.write("/server.sh", server + "; read </go; for i in {1..128}; do (read -u3) & done; echo >/done; wait")
+        box.exec("setsid bash /server.sh &>/dev/null & until [ -p /done ]; do sleep 0.1; done")
+        siblings = box.snapshot().fork(12, host="host1")
+    calls = [background(verdict, sibling.exec, "echo >/go; read </done", timeout=20) for sibling in siblings]
+    expect("with few descriptors", {answer(call, 60) for call in calls} - {"", "excused"}, set())
+
+
+@pytest.mark.bug("LD-6", r"the gateway took \d+ MiB")
+async def test_writes_at_once_fit_in_a_gateway(cluster):
+    cluster.start()
+    async with AsyncClient() as yard:
+        box, data = await yard.create("base"), os.urandom(4 << 20)
+        with stopped(cluster.part("host0", "lazyfs")):
+            writes = asyncio.gather(*(box.write("/usr/share/misc/new", data) for _ in range(200)))
+            await asyncio.sleep(15)
+        await writes
+    peak = peak_mib(cluster.pid("gateway"))
+    assert peak < 2048, f"the gateway took {peak} MiB"
+
+
+@pytest.mark.bug("GD-13", r"the daemon grew by \d+ MiB")
+async def test_kept_tails_count_as_output(cluster):
+    cluster.start()
+    script = "head -c 600000 /dev/zero | tee /dev/stderr; : >/tmp/done-$$; exec sleep 600"
+    async with AsyncClient() as yard:
+        boxes, calls = [await yard.create("base", memory_mb=256) for _ in range(4)], []
+        before = peak_mib(daemon := cluster.part("host0", "daemon"))
+        for box in boxes:
+            calls += [asyncio.create_task(box.exec(["sh", "-c", script], keep=(0, 256 << 10))) for _ in range(250)]
+            await box.exec("until [ $(ls /tmp | wc -l) -ge 250 ]; do sleep 0.3; done", timeout=120)
+        grown = peak_mib(daemon) - before
+        await yard.destroy([box.id for box in boxes])
+        await asyncio.gather(*calls, return_exceptions=True)
+    assert grown < 400, f"the daemon grew by {grown} MiB"
+
+
+@pytest.mark.bug("RK-5", r"without etcd: \[exit 124\]")
+def test_a_hold_for_an_outage_of_etcd_is_not_scored(cluster):
+    box = cluster.start("--capacity", "40TB").create("base", memory_mb=1024)
+    grow = """timeout 10 python3 -c 'import time; [(b"x" * (10 << 20), time.sleep(0.1)) for _ in range(30)]'"""
+    control(verdict(box.exec, "python3 -c pass"), "")
+    time.sleep(5)
+    with stopped(cluster.up.pid):  # it embeds etcd
+        time.sleep(8)
+        call = background(verdict, box.exec, grow)
+        answer(call, 15)
+    expect("without etcd", call.result(), "", "excused")
