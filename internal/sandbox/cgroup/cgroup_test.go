@@ -194,7 +194,12 @@ func TestAReusedGroupIsAsGoodAsNew(t *testing.T) {
 		tries++
 		second, err = spares.Child(parent, fmt.Sprint("second", tries))
 		check(t, err)
-		return second.dirs["memory"] == first.dirs["memory"]
+		reused := second.dirs["memory"] == first.dirs["memory"]
+		if !reused {
+			// Each core keeps up to 256 KiB charged to the first, until other groups have run there, as on a host they do.
+			check(t, start(t, second, "for i in 1 2 3 4 5 6 7 8; do sleep 0.01 & done; wait")())
+		}
+		return reused
 	})
 	if first.Freeze() == nil || first.SetMemory(1<<20) == nil {
 		t.Error("the first user can still change it")
