@@ -32,7 +32,7 @@ type term struct {
 
 // beginTerm is for a host that sent its registration at sent.
 func (h *Host) beginTerm(sent warden.Instant, era uint64) error {
-	h.term.enrolment, h.term.alone = h.ledger.NewEnrolment(h.config.Store, h.self.ID, era), make(chan struct{})
+	h.term.enrolment, h.term.alone = h.ledger.NewEnrolment(h.writer(), h.self.ID, era), make(chan struct{})
 	return h.noteRenewal(sent)
 }
 

@@ -2,6 +2,7 @@ package bugs
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,4 +69,22 @@ func TestARestoreOfEtcdAndAnOlderStoreEnds(t *testing.T) {
 	intact = s.Sandbox(intact.ID)
 	check(t, intact.Resume(ctx))
 	s.wantState(intact, "in both backups")
+}
+
+// OT-14.
+func TestANewHostWhoseWritesAreDeniedSaysSo(t *testing.T) {
+	t.Parallel()
+	s, store := newSite(t), newBucket()
+	sound, readOnly := store.listen(t), store.listen(t)
+	defer s.shutDown()
+	readOnly.fault.Store(new(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "/mark/") { // which it puts only if the janitor is slow
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	}))
+	s.start("janitor", "janitor", "--store", sound.url)
+	s.startHost("host", "", "--store", readOnly.url)
+	s.awaitProblem("host host: .*writes")
 }
