@@ -27,3 +27,4 @@ A drill still revokes the real hosts' terms in the store once, so for up to 20 s
 
 **Test.** `TestADrillOnTheRealStoreHarmsNothing`, which failed without the fix.
 The check's script for OT-5 now ends undecided, as it needs the drill's resume to succeed.
+`TestADrillOnTheRealStoreCollectsNothingWhileNoJanitorObjects` shows the part that is open, and is marked as expected to fail.

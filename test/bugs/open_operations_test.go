@@ -1,0 +1,208 @@
+//go:build known
+
+package bugs
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/knownbug"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/ledger/embedded"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+func TestADrainOutlastsItsDaemon(t *testing.T) {
+	if knownbug.Shows(t, "OT-2", `the drained host is live`) {
+		return
+	}
+	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+	was := must(c.Status(ctx, true))(t).Hosts[0].Incarnation
+	check(t, c.Command(ctx, "drain", "host0").Run())
+	crash(t, c, "host0")
+	var hosts []*api.HostStatus
+	eventually(t, "only its successor is left", func() bool {
+		hosts = must(c.Status(ctx, true))(t).Hosts
+		return len(hosts) == 1 && !slices.Contains([]string{"", was}, hosts[0].Incarnation) && hosts[0].Load.GetMemoryLimit() > 0
+	})
+	if hosts[0].State != "draining" {
+		t.Errorf("the drained host is %s", hosts[0].State)
+	}
+}
+
+func TestASpareJanitorDoesNotLiftTheCapacity(t *testing.T) {
+	if knownbug.Shows(t, "RK-6", `the capacity is 0`) {
+		return
+	}
+	s, ctx := newSite(t), t.Context()
+	s.start("limited", "janitor", "--name", "limited", "--store", s.path("store"), "--capacity", "600MiB")
+	eventually(t, "it runs", func() bool { return s.status().Janitors == 1 })
+	s.startJanitor("store")
+	eventually(t, "both run", func() bool { return s.status().Janitors == 2 })
+	s.end("janitor", syscall.SIGTERM)
+	time.Sleep(10 * time.Second)
+	records := must(ledger.Open(ctx, ledger.Config{Endpoints: s.etcd.Endpoints()}))(t)
+	defer records.Close()
+	if capacity := must(records.GetStorage(ctx))(t).Capacity; capacity != 600<<20 {
+		t.Errorf("the capacity is %d", capacity)
+	}
+}
+
+type lagging struct{ io.Writer }
+
+func (l lagging) Write(data []byte) (int, error) {
+	time.Sleep(30 * time.Millisecond)
+	return l.Writer.Write(data)
+}
+
+// distantEtcd returns an address that leads, with a delay, to the etcd that is current when a connection is made.
+func distantEtcd(t *testing.T, current *atomic.Pointer[embedded.Server]) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	t.Cleanup(func() { listener.Close() })
+	pass := func(to, from net.Conn) {
+		defer to.Close()
+		_, _ = io.Copy(lagging{to}, from)
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if etcd := current.Load(); etcd == nil {
+				near.Close()
+			} else if far, err := net.Dial("tcp", strings.TrimPrefix(etcd.Endpoints()[0], "http://")); err != nil {
+				near.Close()
+			} else {
+				go pass(near, far)
+				go pass(far, near)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAnEmptyMemberOfEtcdEndsNoHost(t *testing.T) {
+	if knownbug.Shows(t, "OT-15", `on the word of a stranger`) {
+		return
+	}
+	s, ctx := newSite(t), t.Context()
+	var reinstalled atomic.Pointer[embedded.Server]
+	records := must(ledger.Open(ctx, ledger.Config{Endpoints: append(s.etcd.Endpoints(), distantEtcd(t, &reinstalled))}))(t)
+	defer records.Close()
+	host := must(records.Register(ctx, ledger.Member{Name: "host", Role: ledger.Host}))(t)
+	reinstalled.Store(must(embedded.Start(ctx, embedded.Config{Dir: t.TempDir(), NoSync: true}))(t))
+	defer reinstalled.Load().Close()
+	s.shutDown()
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if err := records.Renew(ctx, host, nil); errors.Is(err, ledger.ErrDead) {
+		t.Errorf("on the word of a stranger: %v", err)
+	}
+}
+
+func TestARoleLogsInAgainAfterARestore(t *testing.T) {
+	if knownbug.Shows(t, "OT-8", `after the restore: etcd is unavailable`) {
+		return
+	}
+	s, ctx := newSite(t), t.Context()
+	admin := must(clientv3.New(clientv3.Config{Endpoints: s.etcd.Endpoints(), Logger: zap.NewNop()}))(t)
+	defer admin.Close()
+	must(admin.UserAdd(ctx, "root", "secret"))(t)
+	must(admin.UserGrantRole(ctx, "root", "root"))(t)
+	for range 1500 { // a token ends in the number of its entry in etcd's log, which a restore begins again
+		must(admin.Put(ctx, "other", ""))(t)
+	}
+	backup := s.backUpEtcd()
+	must(admin.AuthEnable(ctx))(t)
+	check(t, os.WriteFile(s.path("password"), []byte("secret"), 0o600))
+	var current atomic.Pointer[embedded.Server]
+	current.Store(s.etcd)
+	records := must(ledger.Open(ctx, ledger.Config{Endpoints: []string{distantEtcd(t, &current)}, Login: kv.Login{User: "root", PasswordFile: s.path("password")}}))(t)
+	defer records.Close()
+
+	s.restoreEtcd(backup)
+	admin = must(clientv3.New(clientv3.Config{Endpoints: s.etcd.Endpoints(), Logger: zap.NewNop()}))(t)
+	defer admin.Close()
+	must(admin.AuthEnable(ctx))(t)
+	current.Store(s.etcd)
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	if _, err := records.GetStoreMark(ctx); err != nil {
+		t.Errorf("after the restore: %v", err)
+	}
+}
+
+// deploy runs a script on a machine of its own, with $D for a directory.
+func deploy(t *testing.T, script string) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-ec", "ip link set lo up\n"+script)
+	cmd.Dir, cmd.Env = clustertest.Checkout(), append(os.Environ(), "D="+t.TempDir())
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
+func TestAMemberIsReplacedWhileAnotherIsOut(t *testing.T) {
+	if knownbug.Shows(t, "OT-3", `member count is unequal`) {
+		return
+	}
+	check(t, exec.Command(clustertest.Checkout()+"/deploy/etcd.sh", "build").Run())
+	deploy(t, `for i in 0 1 2 3 4; do echo "etcd$i 127.0.0.1 $((2379 + 2 * i))"; done >$D/layout
+		deploy/etcd.sh $D up
+		ask() { curl -sf --noproxy '*' "http://127.0.0.1:$1/v3/$2" -d "$3"; }
+		id=$(ask 2387 maintenance/status {} | grep -oP 'member_id":"\K\d+')
+		until ask 2379 cluster/member/remove "{\"ID\":\"$id\"}" >/dev/null; do sleep 1; done # as its own start does first
+		PATIENCE=30 deploy/etcd.sh $D replace etcd3 || { grep -o 'member count is unequal' $D/log/etcd3.log; exit 1; }`)
+}
+
+// A process in the directory stands for the daemon that has got the pid after a reboot.
+func TestAStalePidFileEndsNoOtherDaemon(t *testing.T) {
+	if knownbug.Shows(t, "OT-9", `the other daemon is gone`) {
+		return
+	}
+	deploy(t, `cd $D; sleep 99 & cd -; echo $! | tee $D/etcd0.pid >$D/etcd1.pid
+		deploy/etcd.sh $D stop etcd0
+		kill -0 $! || { echo the other daemon is gone; exit 1; }`)
+}
+
+// A process that ignores SIGTERM stands for a host whose etcd and store have stopped first.
+func TestAStopThatKillsAHostFails(t *testing.T) {
+	if knownbug.Shows(t, "OT-10", `it has killed the host, and succeeded`) {
+		return
+	}
+	deploy(t, `echo 127.0.0.1 etcd storage host >$D/machines
+		trap '' TERM; cd $D; sleep 99 & cd -; echo $! >$D/host0.pid
+		if PATIENCE=2 deploy/cluster.sh $D/machines $D stop host && ! kill -0 $!; then echo it has killed the host, and succeeded; exit 1; fi`)
+}
+
+func TestADrillOnTheRealStoreCollectsNothingWhileNoJanitorObjects(t *testing.T) {
+	if knownbug.Shows(t, "OT-1", `the drill has collected`) {
+		return
+	}
+	s, drill, ctx := newSite(t), newSite(t), t.Context()
+	s.startJanitor("store")
+	s.startHost("host", "store")
+	check(t, s.importBare(ctx))
+	drill.restoreEtcd(s.backUpEtcd())
+	check(t, s.withState("since the backup").Pause(ctx))
+	s.end("janitor", syscall.SIGTERM)
+	check(t, os.Symlink(s.path("store"), drill.path("store")))
+	drill.startJanitor("store")
+	must(drill.run("fsck"))(t)
+	if res, _ := drill.Collect(ctx); res.GetDeletedPacks() > 0 {
+		t.Errorf("the drill has collected %d packs", res.DeletedPacks)
+	}
+}
