@@ -72,8 +72,13 @@ func (j *Janitor) revoke(ctx context.Context, ids []ledger.IncarnationID, revoke
 				revoked(id)
 			}
 			return nil
-		case m.Restored && m.Top > 0:
-			// The store was put back with etcd. Were it only a copy, no host would start anything before it had revoked these in the right one.
+		case m.Unclaimed() && m.WrongStore() && m.Top > 0:
+			// The store was put back with etcd, or else is only a copy. That will do for those that the restore has marked dead, as no
+			// host starts anything before it has revoked them in the right one. One that is only suspected has joined since.
+			ids = slices.DeleteFunc(ids, func(id ledger.IncarnationID) bool {
+				s, known := j.members.Get(id)
+				return !known || s.Beat != 0
+			})
 		case m.WrongStore():
 			return errWrongStore
 		}

@@ -89,3 +89,22 @@ func TestAHostThatHasGoneLeavesNothingInTheStore(t *testing.T) {
 		}
 	})
 }
+
+// BS-1.
+func TestAnEarlierCopyFencesOnlyHostsFromBeforeARestore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		ctx, etcd, store, earlier := t.Context(), kvtest.New(), newBucket(), newBucket()
+		y := newYard(t, etcd, store)
+		must(y.safeRevision(ctx))
+		must(y.safeRevision(ctx))
+		check(t, earlier.Put(ctx, ledger.StoreMarkName(1), nil))
+		check(t, y.ledger.NoticeRestore(ctx, []string{ledger.StoreMarkName(9)}))
+		since := must(y.ledger.Register(ctx, ledger.Member{Name: "since", Role: ledger.Host}))
+		go newJanitor(t, etcd, earlier).Run(ctx)
+		time.Sleep(time.Minute)
+		if before, after := must(y.ledger.GetMember(ctx, y.host.ID)).State, must(y.ledger.GetMember(ctx, since.ID)).State; before != ledger.Fenced || after == ledger.Fenced {
+			t.Errorf("the host from before the restore is %v, and the one from after it %v", before, after)
+		}
+	})
+}

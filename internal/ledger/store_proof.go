@@ -31,12 +31,14 @@ var (
 	// ErrStoreUnproved means that a commit must wait for ProveStore.
 	ErrStoreUnproved = errors.New("the cluster may have moved to another store")
 
-	errUnmarked = errors.New("no janitor has marked the new cluster's store yet")
+	errUnmarked = errors.New("no janitor has marked the store yet")
 )
 
 // storeProof is what this process knows of its store.
 type storeProof struct {
 	held atomic.Bool
+	// refused says that the store has been wrong since it was last held. It may be a replica that catches up, so it is left to a janitor's mark.
+	refused atomic.Bool
 	// doubted is the count at the first try at a proof, so that later tries need no other mark.
 	doubted atomic.Pointer[uint64]
 	// movedRev is the revision of storeMovedKey that it was last held for.
@@ -85,6 +87,7 @@ func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error
 			}
 		case m.WrongStore():
 			l.proof.held.Store(false)
+			l.proof.refused.Store(true)
 			l.proof.doubted.Store(nil)
 			return m, ErrWrongStore
 		default:
@@ -119,7 +122,7 @@ func (l *Ledger) MarkStore(ctx context.Context, store blob.Store, first Marks) (
 	return l.awaitMark(ctx, store, first, 0, func(m StoreMark) bool { return m.Stored == m.Count && m.Count > first.Count })
 }
 
-// awaitMark returns marks that are enough. It makes one itself, unless another does within patience. Only one who has none makes a cluster's first.
+// awaitMark returns marks that are enough. It makes one itself, unless another does within patience. Only one who has none makes a cluster's first, or one in a store that was wrong.
 func (l *Ledger) awaitMark(ctx context.Context, store blob.Store, m Marks, patience time.Duration, enough func(StoreMark) bool) (_ Marks, err error) {
 	founds := patience == 0
 	for myTurn := founds; err == nil && !enough(m.StoreMark); {
@@ -130,7 +133,7 @@ func (l *Ledger) awaitMark(ctx context.Context, store blob.Store, m Marks, patie
 			}
 			// Each raise spoils the one before, so a slow store must be given ever more time.
 			myTurn, patience = m.Count == count || m.Count == m.Stored, 2*patience
-		} else if m.Stored == 0 && !founds {
+		} else if (m.Stored == 0 || l.proof.refused.Load()) && !founds {
 			err = errUnmarked
 		} else if m, err = l.raiseMark(ctx, store, m); errors.Is(err, ErrConflict) {
 			myTurn, patience = false, max(patience, markPatience)
@@ -139,6 +142,7 @@ func (l *Ledger) awaitMark(ctx context.Context, store blob.Store, m Marks, patie
 	}
 	if err == nil {
 		l.proof.movedRev.Store(&m.movedRev)
+		l.proof.refused.Store(false)
 		l.proof.held.Store(true)
 	}
 	return m, err

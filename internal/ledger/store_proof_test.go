@@ -82,3 +82,16 @@ func TestNoSaveLandsInAStoreThatTheClusterIsLeaving(t *testing.T) {
 		wantErr(t, "the store that was left", f.ProveStore(f.ctx, a), ErrWrongStore)
 	})
 }
+
+// BS-3.
+func TestARefusedHostDoesNotMarkAReplicaThatHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := setUpOn(t, kvtest.New())
+		store, replica := f.copies(t)
+		mark, host := must(f.MarkStore(f.ctx, store, must(f.CheckMarks(f.ctx, store)))), f.otherProcess(t)
+		wantErr(t, "a replica that is behind", host.ProveStore(f.ctx, replica), ErrWrongStore)
+		wantErr(t, "catching up", replica.Put(f.ctx, StoreMarkName(mark.Count), nil), nil)
+		wantErr(t, "the next try, with no janitor", host.ProveStore(f.ctx, replica), errUnmarked)
+		wantErr(t, "a save in the right store", f.save(), nil)
+	})
+}

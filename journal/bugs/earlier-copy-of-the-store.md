@@ -9,7 +9,7 @@
 **Fix** (`ledger/store_proof.go`, [model](../../test/model/marks.pml)).
 - A role writes packs only after it has found in its store a confirmed mark that was raised after it began.
 - A count is put in one store, and confirmed only while it is the highest. So only one copy can have it.
-- A starting role asks the first janitor for that mark, and makes it itself after 3 s. Only a janitor makes a cluster's first.
+- A starting role asks the first janitor for that mark, and makes it itself after 3 s. Only a janitor makes a cluster's first, or one for a host that has been refused: an independent check of 9af8ca8c had such a host take the cluster to a replica while the janitor restarted (BS-3).
 - A mark by a process that had no such proof, and an `fsck` that is about to accept a copy, change a key that guards every save. A running host then looks at its store before its next commit, and not at its next probe.
 
 **What was given up on paper.** If each host raised the mark itself, one host with a replica's URL would take the whole cluster there. If the first confirmation won, the loser's copy could have the higher count.
@@ -22,3 +22,6 @@ A host of an earlier release is not protected, nor is one on a live replica that
 
 **Test.** `TestAHostOnAnEarlierCopyOfTheStoreTakesNoWork` and `TestOnlyAJanitorChoosesANewClustersStore` in [right_store_test.go](../../test/bugs/right_store_test.go) failed without the fix.
 [store_proof_test.go](../../internal/ledger/store_proof_test.go) has the races.
+
+**Open (BS-4).** That check also had a host acknowledge a snapshot into a one-way replica that was 20 ms behind. The proof shows that the host reads the janitor's writes, and not that the janitor reads the host's.
+A host that first starts on a replica that has caught up, while no janitor of this release runs, also takes the cluster there. No fix has been tried. `TestAQuickReplicaIsNotTheStore` is marked as expected to fail.

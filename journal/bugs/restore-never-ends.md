@@ -7,9 +7,10 @@
 **Cause.** A circle: the tombstone held its packs until its host was fenced, no host was fenced in a store with an older mark, and the store was accepted only once nothing was missing.
 
 **Fix.** `fsck` does not count what only a tombstone holds. That ends the circle, also for a store that alone is put back, where the `rm` still fails until `fsck` has passed.
-While a restore is declared, a janitor also revokes terms in a store that has an earlier mark of this cluster, so the `rm` succeeds.
+While a restore is declared, a janitor also revokes the terms of hosts from before it in a store that has an earlier mark of this cluster, so the `rm` succeeds.
 Were that store only a copy, no sandbox would run twice: after a restore each host revokes all earlier ones in the right store, and waits them out, before it starts anything. Handles have heard of the loss from the restore itself.
+At first that went for any host. An independent check of 9af8ca8c had one that joined after the restore fenced through a copy, and its sandbox answer on two hosts (BS-1).
 
 **Cost.** None.
 
-**Test.** `TestARestoreOfEtcdAndAnOlderStoreEnds`, which failed without the fix.
+**Test.** `TestARestoreOfEtcdAndAnOlderStoreEnds` and `TestAnEarlierCopyFencesOnlyHostsFromBeforeARestore`. Each failed without its fix.
