@@ -41,6 +41,8 @@ func TestAMemberLeavesItsGroupWithItsOwnIndexEntries(t *testing.T) {
 type picky struct {
 	kv.Store
 	key atomic.Value
+	// unanswered, if set, takes the first such transaction instead.
+	unanswered atomic.Pointer[func(kv.Txn)]
 }
 
 func (p *picky) writes(op kv.Op) bool {
@@ -48,10 +50,14 @@ func (p *picky) writes(op kv.Op) bool {
 }
 
 func (p *picky) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
-	if p.writes(kv.Nest(txn)) {
-		return kv.Result{}, kv.ErrRejected
+	if !p.writes(kv.Nest(txn)) {
+		return p.Store.Txn(ctx, txn)
 	}
-	return p.Store.Txn(ctx, txn)
+	if take := p.unanswered.Swap(nil); take != nil {
+		(*take)(txn)
+		return kv.Result{}, context.DeadlineExceeded
+	}
+	return kv.Result{}, kv.ErrRejected
 }
 
 // SG-1. Strangers share a batch, and siblings a bundle.
@@ -63,12 +69,11 @@ func TestARejectedChangeFailsAlone(t *testing.T) {
 			all := slices.Concat(f.fork(3, Sandbox{Incarnation: f.a.ID}), f.fork(1, Sandbox{Incarnation: f.a.ID}), f.fork(2, Sandbox{Incarnation: f.a.ID}))
 			etcd.key.Store(tombstonePrefix + all[1].ID)
 			if firstTry != "rejected" {
-				f.etcd.onNextWrite(func(ctx context.Context, txn kv.Txn) (kv.Result, error) {
+				etcd.unanswered.Store(new(func(txn kv.Txn) {
 					if firstTry == "applied" {
-						must(etcd.Store.Txn(ctx, txn))
+						must(etcd.Store.Txn(f.ctx, txn))
 					}
-					return kv.Result{}, context.DeadlineExceeded
-				})
+				}))
 			}
 			for i, err := range f.putEach(nil, pack.UploadID{}, all, func(s *Sandbox) { s.Destroyed = true }) {
 				var want error
