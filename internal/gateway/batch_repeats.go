@@ -39,13 +39,14 @@ func (b *batch) unlessFailed(records []*ledger.Sandbox, report report) []*ledger
 }
 
 // noteFailures makes the failures of a pause or a resume final, or else undecided. A refusal is none, as its caller may ask again.
+// The record of a save that no host can restore is left alone, for a build that can.
 func (b *batch) noteFailures(ctx context.Context, outcomes []*api.Outcome) {
 	if b.kind != pausing && b.kind != resuming {
 		return
 	}
 	kinds := map[string]api.Failure_Kind{}
 	for _, o := range outcomes {
-		if o.Failure != nil && !undecided(o.Failure) && o.Failure.Kind != api.NotFound && o.Failure.Kind != api.Refused {
+		if o.Failure != nil && !undecided(o.Failure) && !slices.Contains([]api.Failure_Kind{api.NotFound, api.Refused, api.Incompatible}, o.Failure.Kind) {
 			kinds[o.Id] = o.Failure.Kind
 		}
 	}

@@ -13,7 +13,7 @@
 | Call | Guard |
 |---|---|
 | A batch by label | It spends its key before its last listing. After that every try keeps only the sandboxes whose entries in the label index are older (`ledger/selection.go`). The write requires the record as it was listed, or its labels. |
-| A pause or a resume that fails for good | The key goes into the record, with the failure's kind. A repeated resume also no longer moves a service back. |
+| A pause or a resume that fails for good | The key goes into the record, with the failure's kind. `Incompatible` leaves the record alone, so a late try of such a resume can still wake the sandbox once it can be restored. A repeated resume also no longer moves a service back. |
 | Naming, importing, building or deleting an image; deleting a snapshot; renewing or forgetting a run; forgetting a host; declaring a restore | The one write spends the key, with its answer. |
 | `DeleteSnapshots` | Only the try that spends the key deletes, and only what it has listed before. |
 | `Drain` | The key remembers the incarnation, and a host refuses a drain that names another. |
