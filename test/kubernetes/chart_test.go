@@ -107,8 +107,8 @@ func TestTheChartsContainersForkAndDrain(t *testing.T) {
 	manifests, err := render("etcd={" + etcd.Endpoints()[0] + "},hosts.flags={--processes=2048}")
 	check(t, err)
 	pods := podsOf(t, manifests)
+	pods["Deployment"].start(t, entrypoint, env) // a gateway's /healthz fails until a janitor runs
 	pods["StatefulSet"].start(t, entrypoint, env)
-	pods["Deployment"].start(t, entrypoint, env)
 	stopHost := pods["DaemonSet"].start(t, entrypoint, env)
 
 	keys, err := os.ReadFile("authority/api-keys")
