@@ -49,7 +49,7 @@ func (h *Host) call(ctx context.Context, target *api.Target, fn func(*instance) 
 
 func (h *Host) change(ctx context.Context, target *api.Target, fn func(*instance) error) (*api.GuestResponse, error) {
 	generation, err := h.call(ctx, target, func(in *instance) error {
-		defer in.Followers.Overtake(time.Now())
+		defer in.followers().Overtake(time.Now())
 		return fn(in)
 	})
 	return &api.GuestResponse{Generation: generation}, err
@@ -61,7 +61,7 @@ func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStre
 	return func(event *api.ExecEvent) error {
 		if started := event.GetStarted(); started != nil {
 			started.Generation = in.began.Generation
-			unfollow = in.Followers.Add(began, awaited)
+			unfollow = in.followers().Add(began, awaited)
 		}
 		if err := h.mayAnswer(ctx); err != nil {
 			return err
@@ -111,7 +111,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			return nil
 		})
 		unfollow()
-		in.Followers.Overtake(began)
+		in.followers().Overtake(began)
 		if exit == nil {
 			return api.AmendExit(err, func(end *api.Exit) {
 				end.Timing = phase.Report(ctx, end.Timing)
@@ -233,4 +233,11 @@ func (g guest) ListDir(ctx context.Context, req *api.PathRequest) (res *api.List
 		res.Generation = generation
 	}
 	return res, err
+}
+
+func (in *instance) followers() *sandbox.Followers {
+	if in.Sandbox == nil { // a paper one is never saved unasked
+		return new(sandbox.Followers)
+	}
+	return &in.Followers
 }
