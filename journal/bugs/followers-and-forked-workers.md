@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Tests.** The last two of `sdk/python/tests/bugs/test_repeats.py`.
+**Tests.** `test_an_iteration_misses_nothing_that_another_follower_has_read`, `test_a_worker_may_be_forked_while_another_thread_begins_a_call`.

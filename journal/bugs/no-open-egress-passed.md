@@ -12,6 +12,6 @@
 
 **Cost.** `forkyard image build` of afa1f0ce is refused on such a cluster.
 
-**Limit.** Whoever has the API key can set that field, as they can run any command in a build.
+**Limit.** The field is still a claim by the caller. That gives a holder of the API key nothing new, as a build runs any command with open egress. Holders of a Docker or sandbox token cannot set it.
 
 **Test.** `test_an_operator_can_forbid_open_egress`.

@@ -12,6 +12,6 @@
 
 **Cost.** One trial.
 
-**Limit.** One that lost its processes at a wake runs on scratch, which a crash does not leave, until it is next paused.
+**Limits.** By reading, a rollback whose trial has no room still goes ahead untried. A sandbox that lost its processes at a wake runs on scratch, which a crash does not leave, until it is next paused.
 
 **Tests.** `TestProcessesThatCannotBeRestoredLeaveTheFiles/ASnapshotBeyondItsLimits`, `test_a_fork_of_files_alone_is_salvaged_too`.

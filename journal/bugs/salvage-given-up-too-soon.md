@@ -10,6 +10,8 @@
 
 **Fix.** A shutdown waits. A daemon leaves what it has not salvaged to the next, up to four in a row, in case those files are why they crash. What can pass is tried again for ten minutes.
 
+Capturing anew at each try was refused for room in four runs of five, so the capture is kept between tries.
+
 **Cost.** A shutdown, or a `resume(salvaged=True)`, can wait that long for a store that is full or away.
 
 **Limit.** Between a fence and the host's return, `resume(salvaged=True)` is `Invalid`, though a later one succeeds.

@@ -55,6 +55,7 @@ class Call(BaseHTTPRequestHandler):
             self.send_header("Transfer-Encoding", "chunked")
             if self.path == "/events":
                 self.send_header("Content-Type", "text/event-stream; charset=utf-8")
+                self.send_header("X-Port", str(self.server.server_port))
             self.end_headers()
             if self.path == "/echo":
                 self.server.echoed.append((self.ids[1], hashlib.sha1(self.body).digest()))
@@ -388,3 +389,35 @@ def test_a_fence_cuts_a_request_and_it_is_sent_again(cluster, yard, model):
     except Interrupted as frozen_for_long:
         result = frozen_for_long.result
     assert result.stdout.endswith("\r\n\r\n8000 answer")
+
+
+@pytest.mark.known
+@pytest.mark.bug("SD-11", "X-Port: 8000")
+def test_a_stream_has_no_header_of_an_earlier_try(yard, model, moved):
+    box = yard.create(services={"model": OLD})
+    command = box.start("curl -sSNi -o /got http://model/events && cat /got")
+    first = model.next()
+    while box.exec("grep -q '^:' /got").exit_code:
+        first.chunk(b"x")
+    box.pause()
+    box.resume(services={"model": NEW})
+    moved.next().rest.put(b"answer")
+    assert "X-Port: 8000" not in command.wait().stdout
+
+
+@pytest.mark.known
+@pytest.mark.bug("SD-15", "b'failed")
+def test_the_repeat_of_a_read_is_interrupted_too(yard, model, monkeypatch):
+    box = yard.create(services={"model": OLD})
+    box.exec(f"({ASK} -m 5 || echo failed) >/verdict 2>/dev/null &")
+    model.next()
+    time.sleep(3)
+    box.pause()
+    box.resume()
+    until(model.next().is_cut, "the job to give up")
+    time.sleep(0.5)
+    monkeypatch.setattr("forkyard._keys.new_key", lambda: "both tries")
+    with pytest.raises(Interrupted):
+        box.read("/verdict")
+    with contextlib.suppress(Interrupted):
+        raise AssertionError(box.read("/verdict"))

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import copy_context
 from typing import IO, Any
 
 from .errors import Invalid
@@ -36,11 +39,18 @@ async def _pieces(source: Any) -> AsyncIterator[bytes]:
 
 
 async def _read(source: Any) -> AsyncIterator[object]:
-    """Reads on another thread, as a pipe or a generator may block."""
-    if read := getattr(source, "read", None):
-        while part := await asyncio.to_thread(read, PIECE_SIZE):
-            yield part
-    else:
-        parts, end = iter(source), object()
-        while (part := await asyncio.to_thread(next, parts, end)) is not end:
-            yield part
+    """Reads on a thread of its own, as a pipe or a generator may block for any time."""
+    thread, loop = ThreadPoolExecutor(1, "forkyard-input"), asyncio.get_running_loop()
+    try:
+        if read := getattr(source, "read", None):
+            while part := await loop.run_in_executor(thread, copy_context().run, read, PIECE_SIZE):
+                yield part
+            if part is None:
+                raise Invalid("stdin must be a file that blocks until it has data")
+        else:
+            end = object()
+            take = functools.partial(next, iter(source), end)
+            while (part := await loop.run_in_executor(thread, copy_context().run, take)) is not end:
+                yield part
+    finally:
+        thread.shutdown(wait=False)

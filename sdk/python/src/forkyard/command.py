@@ -102,8 +102,10 @@ class AsyncCommand:
             fields = {"data": _wire.encode(piece), "close": close and not piece, "offset": offset, "checksum": checksum}
             try:
                 await self._call("Input", derived_key(self.id, offset), **fields)
-            except Invalid:  # it has ended, or closed its input
-                return
+            except Invalid as error:
+                if f"the input of command {self.id} is closed" in str(error):  # as hosts of every release say it
+                    return
+                raise
             offset, checksum = offset + len(piece), zlib.crc32(piece, checksum)
             self._uncompared -= len(piece)
             if self._exit is not None and self._uncompared <= 0:

@@ -218,3 +218,27 @@ def test_a_worker_may_be_forked_while_another_thread_begins_a_call(crash, monkey
         yard.images()
         worker.join(20)
         assert worker.exitcode == 0
+
+
+@pytest.mark.known
+@pytest.mark.bug("BC-5", "b'late' == b'confirmed'")
+async def test_a_write_that_was_answered_as_lost_does_not_land_later(box, others, crash):
+    late = {"target": others._target(), "path": "/f", "data": "bGF0ZQ=="}
+    crash(box)
+    with pytest.raises(SandboxLost):
+        await others._transport.call("Guest/WriteFile", late)
+    await box.resume(queue=60)
+    await box.write("/f", "confirmed")
+    with contextlib.suppress(SandboxLost):
+        await others._transport.call("Guest/WriteFile", late)
+    assert await box.read("/f") == b"confirmed"
+
+
+@pytest.mark.known
+@pytest.mark.bug("CO-1", "'live' == 'paused'")
+async def test_a_late_try_ends_no_pause(box):
+    late = {"target": box._target(), "path": "/d"}
+    await box._transport.call("Guest/MakeDir", late)
+    await box.pause()
+    await box._transport.call("Guest/MakeDir", late)
+    assert (await box.info()).state == "paused"

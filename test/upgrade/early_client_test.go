@@ -1,0 +1,22 @@
+//go:build known
+
+package upgrade
+
+import (
+	"testing"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/knownbug"
+)
+
+func TestAnOldGatewayDropsNoOptionInSilence(t *testing.T) {
+	if knownbug.Shows(t, "OT-6", `the update has succeeded`) {
+		return
+	}
+	m := startMixed(t)
+	box := startCounter(t, m.old, "host0")
+	info, err := m.old.Yard.Update(t.Context(), &api.UpdateRequest{Target: box.Target(), Labels: map[string]string{"keep": "1"}})
+	if err == nil && info.Labels["keep"] != "1" {
+		t.Errorf("the update has succeeded, and its labels are %v", info.Labels)
+	}
+}
