@@ -308,9 +308,9 @@ def test_a_secret_stays_out_of_the_sandbox_and_its_snapshots(cluster, yard, mode
     snapshot = box.snapshot()
     shown = [box.info(), snapshot.info(), snapshot.publish("asking"), yard.sandboxes(), yard.snapshots()]
     assert "X-Key" in str(shown) and SECRET not in str(shown)
-    for start in snapshot.fork, lambda: yard.create("asking"):
-        with pytest.raises(Invalid, match="give the service again"):
-            start()
+    with pytest.raises(Invalid, match="give the service again"):
+        snapshot.fork()
+    assert "has no service" in yard.create("asking").command(command.id).wait().stdout  # an image passes on none
     snapshot.fork(services={"model": OLD})
     assert "X-Key" not in model.next().headers
     (without,) = snapshot.fork(services={"model": None})
