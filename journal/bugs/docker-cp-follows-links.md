@@ -8,7 +8,7 @@
 
 **Fix.** Both resolve the destination, where Docker follows every link, and then unpack as `upload` does: only the image's links are followed. With `noOverwriteDirNonDir`, which the CLI sends, a directory over anything else is an error, as in `Unpack` of Docker's `pkg/archive`.
 
-**Other ways.** `REPLACE` would have an archive with `bin/tool` remove the image's `/bin`.
+**Other ways.** `REPLACE` would have an archive with `bin/tool` remove the image's `/bin`. The first fix refused `/dev/shm`, as it looked at `/dev` on the way (BA-1).
 
 **Cost.** A `Stat` for each part of the destination, and under the CLI for each directory. Docker follows a link where the archive only implies a directory; we replace it, unless it is the image's.
 

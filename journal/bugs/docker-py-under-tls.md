@@ -1,0 +1,11 @@
+# Under TLS, docker-py's `exec_run` returns cut output with no error
+
+**Id.** GO-9. **Found** by the independent check of afa1f0ce.
+
+**How it showed.** After its gateway stopped, `exec_run` returned a part of the output, with the exit code `None`, or the true one if the command had ended. Without TLS it raises.
+
+**Cause.** A reset is the only sign of a cut stream, and through Python's `ssl` it looks like the end. The gateway that is then asked knows nothing of the cut.
+
+**Fix.** None yet. The host would have to keep a receipt for each stream that a gateway has finished, and an inspection with none be an error.
+
+**Test.** `test_under_tls_a_cut_exec_is_an_error`, in `bugs/test_open_in_connectors.py`, which is expected to fail.

@@ -1,0 +1,11 @@
+# A whiteout beneath what its layer has replaced acts on other files
+
+**Id.** GO-15. **Found** by the independent check of afa1f0ce.
+
+**How it showed.** `old -> new` and then `old/.wh.x` deletes `new/x`. `.wh.gone` and then `gone/.wh.x` brings `gone` back, empty. AUFS's `.wh..wh.plnk/` stays as files.
+
+**Cause.** An import resolves a whiteout's parent as it does a file's, following links and making directories.
+
+**Fix.** None yet.
+
+**Test.** `test_a_whiteout_follows_no_link_of_its_own_layer`, in `bugs/test_open_in_connectors.py`, which is expected to fail.
