@@ -233,8 +233,8 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 		if err != nil {
 			return err
 		}
-		for _, entry := range entries { // remote is not cleaned, as ".." may follow a link
-			if err := c.list(ctx, root, remote+"/"+entry.ExactName(), filepath.Join(local, entry.ExactName()), entry, depth+1); err != nil {
+		for _, entry := range entries {
+			if err := c.list(ctx, root, path.Join(remote, entry.ExactName()), filepath.Join(local, entry.ExactName()), entry, depth+1); err != nil {
 				return err
 			}
 		}

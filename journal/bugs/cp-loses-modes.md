@@ -4,8 +4,8 @@
 
 **How it showed.** Hard links became two files, and a top directory of mode 700 became 755. Out of a sandbox, 1777 and 555 became 755. `cp ID:/LINK/../out` gave the files of `/out`.
 
-**Cause.** It tracks no inodes, and never calls `chmod`. It cleaned the paths of a directory's entries.
+**Cause.** It tracks no inodes, and never calls `chmod`. It cleans the paths of a directory's entries.
 
-**Fix.** Paths are no longer cleaned, which `TestScripts/cp` checks. Modes and hard links have no fix yet.
+**Fix.** None yet. Joining those paths with a plain `/` cures the wrong directory.
 
 **Test.** `test_cp_keeps_modes_and_hard_links`, in `bugs/test_open_in_connectors.py`, which is expected to fail.

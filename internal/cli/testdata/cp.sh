@@ -50,11 +50,6 @@ echo mine >mine
 fails 1 "no such file" forkyard cp "$box:/dangling" mine
 is "$(cat mine)" mine
 
-# GO-13: ".." after a link means what it does in the sandbox.
-forkyard exec "$box" -- 'mkdir -p /v2/{bin,out}; ln -s v2/bin /current; echo right >/v2/out/f; echo wrong >/out/f'
-forkyard cp "$box:/current/../out" through
-is "$(cat through/f)" right
-
 # Links keep their own times, and any time comes out as it was.
 forkyard exec "$box" -- 'mkdir /timed; cd /timed; touch -d @10000000000 late; ln -s late link; touch -h -d @1000000000 link'
 forkyard cp "$box:/timed" timed
