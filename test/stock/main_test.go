@@ -237,9 +237,23 @@ func sh(t *testing.T, box *client.Sandbox, script string) string {
 // restartHost stops the unit, which pauses every sandbox, runs script, and starts it again.
 func restartHost(t *testing.T, script string) {
 	t.Helper()
+	start := stopRoles(t, "host")
+	onGuest(t, script)
+	start()
+}
+
+// stopRoles stops the host and any others, in that order. start returns once the host is back.
+func stopRoles(t *testing.T, roles ...string) (start func()) {
+	t.Helper()
 	old, err := awaitHost(patiently(t), "")
 	check(t, err)
-	onGuest(t, "systemctl stop forkyard-host\n"+script+"\nsystemctl start forkyard-host")
-	_, err = awaitHost(patiently(t), old.Incarnation)
-	check(t, err)
+	for _, role := range roles {
+		onGuest(t, "systemctl stop forkyard-"+role)
+	}
+	return func() {
+		t.Helper()
+		onGuest(t, "systemctl start forkyard-"+strings.Join(roles, " forkyard-"))
+		_, err := awaitHost(patiently(t), old.Incarnation)
+		check(t, err)
+	}
 }
