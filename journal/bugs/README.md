@@ -3,10 +3,13 @@
 One file for each: its ids, how it showed, its cause, its fix, its test and its cost. They are kept up to date. The open ones are in
 [known-issues.md](../../docs/known-issues.md). To find one by its id: `grep -lw MEM-1 journal/bugs/*`.
 
+- [A failing trainer ended its successor's lease](a-trainer-ends-anothers-lease.md)
+- [Inspect scored a sample whose time limit a fault had used up](abandoned-commands-lost-time.md)
 - [An interrupted `ADD` of an archive fails at its second try](add-is-not-made-again.md)
 - [`ADD` reset the directories that its archive did not list](add-resets-directories.md)
 - [Calls that the host answers could be interrupted](answered-calls.md)
 - [Any reply with the status 200 counted as a stored pack](any-200-is-stored.md)
+- [An archive killed its host, or held it](archive-exhausts-host.md)
 - [Our Harbor provider loses the times of artifacts](artifacts-lose-their-times.md)
 - [A background job lost time, and nobody was told](background-time.md)
 - [A full loopback connection's backlog crosses to the receiver at a restore](backlog-crosses-at-a-restore.md)
@@ -18,6 +21,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A blocked call moved to whatever had its descriptor's number](call-on-a-closed-descriptor.md)
 - [Some calls begin again after a restore](calls-after-restore.md)
 - [Under musl, a cancellation could be lost](cancel-in-a-stub.md)
+- [A cancelled script of a shell undid all that followed it](cancelled-shell-script.md)
 - [`chmod 644` of a running program, and rarer states of files, made a save impossible to restore](cannot-reopen.md)
 - [A capture failed while the host copied a large file up](capture-during-a-fill.md)
 - [Captures took memory that the budget did not count](capture-memory.md)
@@ -33,12 +37,15 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A collection goes on deleting after etcd is restored](collection-outlives-a-restore.md)
 - [A comment among the API keys was a key](comment-is-a-key.md)
 - [A compaction passes the capacity, and fills the store](compaction-passes-capacity.md)
+- [Compaction destroyed states that a backup of etcd held](compaction-ruins-a-backup.md)
 - [A compose file was not read as Compose reads it](compose-differences.md)
+- [The providers passed over `restart`, `tty` and some links](compose-settings-passed-over.md)
 - [Making paged memory plain needs the area twice](conversion-needs-room.md)
 - [Copies changed other files, and a cut connection looked whole](copies-and-forwards.md)
 - [Builds gave another image than Docker's, and one could spoil the cache](copy-differs-from-docker.md)
 - [A core_pattern helper ran on a sandbox's bytes](core-pattern.md)
 - [The limiter killed a program for the pages that we had taken](counted-our-pages.md)
+- [`forkyard cp` let a sandbox write elsewhere on the client's machine](cp-makes-outward-links.md)
 - [CPU clocks and limits began again](cpu-clocks.md)
 - [A program took half of an upload to its port for the whole](cut-upload-looks-whole.md)
 - [Damage to one pack spread to strangers](damage-spreads.md)
@@ -47,16 +54,25 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A host whose disk has died stays live](dead-disk.md)
 - [Dead TCP sockets came back as something else](dead-tcp-sockets.md)
 - [A sandbox can earn an excuse by delaying the start of its own command](delayed-start-is-excused.md)
+- [A new file gets the number of a deleted one that is still held](deleted-files-numbers.md)
 - [Directories' link counts, times and places change after a fork](directories-after-a-fork.md)
 - [The disk's limit depends on history](disk-limit-history.md)
 - [A sandbox is displaced again and again](displaced-again.md)
 - [A job stood still after its host had stopped, and that was scored](displaced-job.md)
 - [Denying F_NOTIFY fails one of CPython's tests](dnotify-denied.md)
+- [A `docker commit` was gone once its name was used again](docker-commit-is-replaced.md)
+- [`docker cp` followed a rollout's link](docker-cp-follows-links.md)
+- [Behind two gateways, a `docker exec` that could not run exited with 0](docker-exec-that-cannot-run.md)
+- [docker-py got a part of a container's output, with no error](docker-logs-gives-a-part.md)
+- [A container's end was misreported, and its signals reached too far](docker-main-process.md)
+- [`docker pause` swallowed the report of a fault](docker-pause-swallows-a-fault.md)
 - [Dockerfiles built to another image than Docker's](dockerfile-differences.md)
+- [The test of `doctor` ran two clusters in a guest that could hardly carry one](doctor-beside-a-cluster.md)
 - [`download` wrote outside its destination](download-escape.md)
 - [A drain of a host that has just restarted pauses nothing](drain-after-restart.md)
 - [A drain said nothing of its host's death](drain-hides-a-crash.md)
 - [`tcdrain` failed, `pread` was short, `..` led to the root, and ids came again](drains-parents-and-ids.md)
+- [A backup that was tried out beside its cluster harmed that cluster](drill-beside-the-cluster.md)
 - [A thread that died at the wrong moment could fail a first write with `ETXTBSY`](dying-thread-fails-a-write.md)
 - [Through E2B, a sample can read ARG values](e2b-arg.md)
 - [E2B's `connect` after a preemption cuts a sandbox's life short](e2b-connect-after-a-preemption.md)
@@ -72,11 +88,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Through E2B, a program that passed its own memory limit was not scored](e2b-memory-limit.md)
 - [E2B's pause after a drain did nothing, and the sandbox was destroyed](e2b-pause-after-drain.md)
 - [Through E2B, our faults still came as timeouts](e2b-timeouts.md)
+- [A host saved into an earlier copy of the store, or into a mistyped bucket of a new cluster](earlier-copy-of-the-store.md)
 - [A pipeline that waited in `splice` could not be paused](earned-faults.md)
 - [A sandbox could earn a fault with its memory](earned-memory-faults.md)
 - [A list of names allowed any address](echoed-query.md)
 - [A capture drops a ^D that follows a literal return](end-of-file-behind-a-return.md)
 - [A capture that never ended wedged its pause group, `destroy` and the host's shutdown](endless-capture.md)
+- [Errors passed a sandbox's escape sequences to the terminal](errors-drive-the-terminal.md)
 - [An etcd that took no writes cost a host](etcd-without-writes.md)
 - [A restore that failed could let its programs run](failed-restore-runs.md)
 - [A host's failing disk was scored](failing-disk.md)
@@ -99,11 +117,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Beside a flood, a retry does not get its large output](flood-drops-large-output.md)
 - [A flood of output pushed other commands' short results out](flood-drops-short-results.md)
 - [A flood of `madvise` earns `Unavailable`, or has init blamed](flood-earns-unavailable.md)
+- [An iteration ended early, and a forked worker hung](followers-and-forked-workers.md)
 - [A fork lacked the result of a job that had just ended](fork-lacks-result.md)
 - [A client that a forked worker inherited stalled its parent](forked-client.md)
 - [`forward` cuts an upload that waits for its server](forward-cuts-a-waiting-upload.md)
 - [A forwarded connection tries only one gateway](forward-tries-one-gateway.md)
 - [Lazily freed memory still counted](freed-memory-counts.md)
+- [A short freeze started `epoll_wait`'s timeout afresh](freeze-restarts-timeouts.md)
 - [Sandboxes that cannot be captured freeze their host](frozen-host.md)
 - [`fsck` believes a second janitor that has the wrong store](fsck-believes-a-wrong-store.md)
 - [After a restore of etcd, `fsck` misses packs that nothing needs](fsck-misses-what-nobody-needs.md)
@@ -115,15 +135,23 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A gateway that faced an empty etcd stayed ready, and found nothing](gateway-on-an-empty-etcd.md)
 - [A caller with no key could use up a gateway's memory](gateway-strangers.md)
 - [Generated code sees other inode numbers](generated-code.md)
+- [A rollout makes its grader's fork fail as if the cluster had](graft-does-not-restore.md)
+- [A graft renumbers files that the rollout never touched](graft-renumbers.md)
+- [A graft hands a descriptor to another file](graft-swaps-an-open-file.md)
+- [A mounted data set takes a fork's room](graft-takes-room.md)
 - [Our Harbor provider gave the agent its tests, and read three compose settings otherwise than Docker](harbor-compose-order.md)
 - [A verifier could not read private tests, and two compose settings were misread](harbor-tests-unreadable.md)
 - [Through E2B, Harbor scores what it should not](harbor-through-e2b.md)
 - [Harbor's own timeout after a pause was scored](harbor-timeout.md)
 - [A small writer was held for ever](held-for-ever.md)
 - [A held command waited with no error](held-in-silence.md)
+- [A host that had served a restore drill made the real cluster lose every sandbox](host-from-a-drill.md)
 - [Neighbours used up the host's threads, and a bystander's failure was scored](host-threads.md)
 - [A wait for the host uses up an agent's time, and that is scored](host-uses-up-agents-time.md)
 - [A host that is cut from the store attracts work](host-without-store.md)
+- [Hosts that shared a machine filled it, and died in reclaim](hosts-fill-their-machine.md)
+- [`NAME:latest` ran, or built on, the wrong image](image-name-spellings.md)
+- [A published image passed its open network on](images-pass-on-egress.md)
 - [A displaced sandbox never expires](immortal-sandboxes.md)
 - [Imports differed from their images](import-differences.md)
 - [An import from a pipe lacked its first files](import-from-a-pipe.md)
@@ -136,6 +164,9 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Inspect's second run got the task as it was before an edit](inspect-stale-task.md)
 - [A build step that we had interrupted was cached](interrupted-build-step.md)
 - [Three small gaps of the protocol](janitor-restarts.md)
+- [A talkative job waited a minute for a caller that could not come back](job-waits-for-a-caller.md)
+- [A command's key stood for too little](keyed-commands-and-their-input.md)
+- [A fork with a key gave a generation that hid a loss](keyed-forks-and-generations.md)
 - [`up` replaced a user's keys, a failed rollback lost its sandbox, and a whole backup goes unnoticed](keys-rollbacks-and-whole-backups.md)
 - [Threads in large inherited directories killed lazyfs](large-directories.md)
 - [The last packet of a pipe came back as plain bytes](last-packet-of-a-pipe.md)
@@ -143,6 +174,8 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Output that went through `tee` was cut off at random](late-output.md)
 - [Three calls forget their keys](late-repeats.md)
 - [A late timerfd was saved as not set](late-timerfd.md)
+- [A call that had been answered acted again](late-tries.md)
+- [Memory that was freed lazily counted again after a move](lazily-freed-memory.md)
 - [Touching or overwriting a loaded library changed its paged data](library-data-follows-copy-up.md)
 - [A capture adds ends of file to lines that end in `VEOL`, and cuts them](lines-that-end-in-veol.md)
 - [An `O_TMPFILE` that had been linked and was still open made a save impossible to restore](linked-tmpfile.md)
@@ -151,6 +184,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Locks on `/dev/null` and the limit files were shared by all sandboxes of a host](locks-on-shared-inodes.md)
 - [Three races of a capture](locks-terminals-filters.md)
 - [`commands` and `forward` never get over a loss](loss-is-told-for-ever.md)
+- [Sandboxes were lost on a full link](lost-on-a-full-link.md)
 - [Through E2B, a lost sample was a timeout, and Harbor's prebuilt templates were not guarded](lost-sample-through-e2b.md)
 - [A lost sandbox expires while its owner can neither renew nor resume it](lost-sandbox-expires.md)
 - [Sandboxes could use up the machine's terminals](machine-terminals.md)
@@ -162,7 +196,10 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [More small differences of builds, copies and the E2B layer](more-small-differences.md)
 - [An mremap of several mappings moved some](mremap-of-several.md)
 - [Sockets name another peer or address once theirs has gone](names-of-dead-peers.md)
+- [A nested option took a gigabyte of a gateway](nested-docker-option.md)
 - [A failed write to a hard link prevented every capture](no-link-count.md)
+- [A label, or a list of two halves, passed `--no-open-egress`](no-open-egress-passed.md)
+- [`save_every` saved nothing while output was being followed](no-saves-while-following.md)
 - [Three things are shown otherwise than in a container](not-as-in-a-container.md)
 - [Notices piled up in the daemon](notices-pile-up.md)
 - [After an offload, workers that only read were killed](offload-multiplies-workers.md)
@@ -175,6 +212,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A command waited on its output for a caller that was away, while its timeout ran](output-blocks.md)
 - [Output that a fault kept from its caller was dropped, and that was scored](output-dropped.md)
 - [Ordinary output killed the daemon](output-memory.md)
+- [Standard output and standard error came out of order](outputs-out-of-order.md)
 - [Through E2B, a sandbox that died at its own memory limit was excused](own-memory-limit-through-e2b.md)
 - [Through E2B, verifiers and Inspect score a rollout whose own timeout a pause has used up](own-timeouts-through-e2b.md)
 - [The janitor deletes packs that an operator has put back](packs-put-back-are-deleted.md)
@@ -190,39 +228,61 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A pause by label missed the forks that were made during it](pause-misses-forks.md)
 - [A pause by label fails for the destroyed](pause-of-the-destroyed.md)
 - [A pause was refused when others had filled the disk](pause-on-a-full-disk.md)
+- [Input in pieces went on into an older state](pieces-across-a-loss.md)
 - [A sandbox that had used up its quota of pipe buffers was lost](pipe-quota.md)
+- [E2B's port proxy cut a piece out of a request's body](port-proxy-eats-a-body.md)
 - [An open `/proc` file of a process that had ended lost the sandbox](proc-files-of-the-dead.md)
 - [/proc/PID/mem gave EIO](proc-mem.md)
+- [The providers scored a kill at a limit that the task never set](providers-score-default-limits.md)
 - [A proxy's 404 was taken for a missing pack](proxy-404.md)
 - [E2B's port proxy drops parameters of a query](proxy-drops-parameters.md)
+- [A janitor purged old versions that a restored backup needed](purge-after-a-restore.md)
 - [A queued fork is admitted without room](queued-fork-admitted.md)
 - [Status left two things out, and an import had one try](quiet-status.md)
 - [Rare answers that differ after a restore](rare-answers-differ.md)
 - [Six rare states lost the sandbox](rare-states-never-restore.md)
+- [Reading a file whose pack was missing never returned](read-of-a-missing-pack.md)
 - [A reader that came while the host copied a file up mapped the old bytes](reader-during-a-fill.md)
 - [A process whose first thread had exited kept reading a file's old bytes](reader-without-a-first-thread.md)
+- [Many reads at once cost a host its sandboxes](reads-at-once.md)
 - [A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted](redial-forgets-shutdown.md)
 - [The create that followed an import was refused for disk that was free](refused-after-an-import.md)
 - [A debugger keeps its sandbox from being paused](refused-pauses.md)
 - [Sandboxes expire while etcd's quota has their renewals refused](refused-renewals-use-up-lives.md)
+- [A sibling whose labels changed while it was paused could not be written again, and failed others' changes](relabelled-sibling.md)
+- [Letting threads go was taken to be instant](release-of-threads.md)
 - [What has lost its name can come back in the wrong place](removed-names-lead-elsewhere.md)
+- [Lives ended while their owners were trying to renew them, and others became a day](renewals-that-could-not-land.md)
 - [A repeated fork queues behind itself](repeated-fork-queues.md)
 - [A repeated rollback hides a later loss](repeated-rollback-hides-a-loss.md)
+- [A host that missed one reply of etcd ended all its sandboxes](reply-lost-before-a-compaction.md)
 - [A capture drops a connection that was reset before it was accepted](reset-before-accept.md)
 - [We reset a command's outside connections, and its failure was scored](reset-connections.md)
 - [A restore needed more processes than the sandbox had, so one near its limit was lost](restore-at-the-process-limit.md)
 - [A restore could need more room than the sandbox's disk had](restore-needs-more-disk.md)
+- [The documented restore of etcd and an older store never ended](restore-never-ends.md)
 - [A restore gave each forked process its own copy, and was killed at the limit](restore-unshares-workers.md)
 - [A restored etcd rolls paused sandboxes back in silence](restored-etcd.md)
 - [A long command's result was thrown away as it ended](result-forgotten.md)
 - [A command that its host had killed could be scored](result-outlives-a-loss.md)
 - [Waiting commands kept a resume from being sent](resume-without-connection.md)
+- [Resumes gave a wrong answer about salvaged files](resumes-that-hide-a-loss.md)
+- [Hosts' retries kept a busy store saturated](retries-saturate-a-busy-store.md)
+- [A rollback that failed threw the sandbox's state away](rollback-after-files-alone.md)
+- [A repeated rollback hid a later loss](rollback-repeated-by-its-own-handle.md)
 - [Rollbacks fill etcd, and every host freezes](rollbacks-fill-etcd.md)
+- [Keyed commands ran again on salvaged files](salvage-forgets-keys.md)
+- [A salvage was given up at the first obstacle](salvage-given-up-too-soon.md)
+- [After a salvage, `upload` follows the sandbox's own links](salvage-trusts-links.md)
 - [Damaged scratch ends a sandbox whose memory is in the store too](saved-memory-is-read-from-scratch.md)
 - [Stopping our scope ended the sandboxes' programs, and that was scored](scope-signals-programs.md)
 - [Two offloads turned a buffer to zeros](second-userfaultfd.md)
 - [A program under ThreadSanitizer cannot be saved with a System V segment](segment-under-sanitizer.md)
 - [Through E2B, a separate verifier scored a trial that had met a fault](separate-verifier-through-e2b.md)
+- [A malformed request to a service is tried again and again](service-bad-header-is-repeated.md)
+- [Requests' headers to a service fill the daemon](service-heads-fill-the-daemon.md)
+- [A shell ran in `/` once its directory had gone, and forgot attributes and options](shell-loses-its-directory.md)
+- [Any user could take over root's shell](shell-state-is-planted.md)
 - [`/dev/.shm` lost attributes, and a directory there refused every capture](shm-attributes.md)
 - [`shmdt` leaves most of a restored segment attached](shmdt-leaves-pieces.md)
 - [Reads that wait for more came back short](short-reads.md)
@@ -249,10 +309,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A command that waited in `splice` on its stdout stopped its timeout, and every capture](splice-on-stdout.md)
 - [A pipe that was filled by `splice` lost most of its bytes](spliced-pipe.md)
 - [A stale copy runs when its host wakes](stale-copy-runs.md)
+- [A restore ended a wait with the deadline of an earlier one](stale-deadline.md)
 - [A warden that stood still acted on stale deadlines](stale-deadlines.md)
 - [A stale hint makes a sandbox unreachable](stale-hint.md)
 - [A stall could fail the first write to a mapped file](stall-fails-a-first-write.md)
+- [A job from `start` failed in a stall, and what it left was scored](started-job-in-a-stall.md)
 - [Discards starved a page fault](starved-fault.md)
+- [A daemon that stood still for 7 s was killed](stopped-daemon.md)
 - [A restore killed a stopped process whose group had a zombie](stopped-job-killed.md)
 - [A stopped terminal or a full listen queue kept a sandbox from being paused](stopped-terminal-full-queue.md)
 - [A stopping host killed processes for a full disk, or a store that refused some reads](stopping-host-blames-the-sandbox.md)
@@ -260,7 +323,11 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A sandbox expires while its resume or its save waits for the store](store-outage-uses-up-lives.md)
 - [A host whose writes the store refuses looks healthy](store-refuses-writes.md)
 - [The directory store acknowledged a pack whose write had failed](store-write-error.md)
+- [Stubs broke text relocations](stubs-and-relocations.md)
+- [Stubs changed the processor's flags](stubs-change-flags.md)
+- [Stubs were written into data that lies in the text](stubs-in-data.md)
 - [A transfer that was half done swallows a reset](swallowed-reset.md)
+- [An E2B template whose start command was killed for memory was published](template-killed-for-memory.md)
 - [A thaw could miss a thread, and nobody was told](thaw-misses-a-thread.md)
 - [The first capture crashed a thread that waited next to a call site](thread-blocked-in-site.md)
 - [A stopped timer was started by a restore, and two other kinds of timer lost the sandbox](timers.md)
@@ -268,27 +335,38 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [An `O_TMPFILE` that has had its name can be given another](tmpfile-linked-twice.md)
 - [`download` joined two versions of a file](torn-download.md)
 - [Two first writes and a seek stopped a sandbox for good](two-first-writes-deadlock.md)
+- [`raise-level` succeeds beside an older gateway that shares its machine with a newer one](two-gateways-on-a-machine.md)
 - [A UDP socket with a datagram and an error refuses every save](udp-data-and-error.md)
 - [What waits in a UDP socket comes back changed, or not at all](udp-queue-differs.md)
+- [The shared connection bounded neither headers nor open calls](unbounded-shared-connection.md)
+- [A congested link killed a daemon whose sandboxes were frozen](unconfirmed-deadline.md)
 - [A request that could never be decoded was repeated as an outage](undecodable-request.md)
 - [A Unix socket with an error to report, or a locked file in flight, refuses every save](unix-socket-with-an-error.md)
 - [A sandbox that was ended while it woke could leave a process that nothing could kill](unkillable-process.md)
+- [What was failing or unknown was reported as healthy](unknown-shown-as-healthy.md)
 - [An unlinked file keeps a link](unlinked-file.md)
 - [Input that waits for its reader is taken for an outage](unread-input-is-an-outage.md)
+- [A host whose log was not being read lost everything in an outage](unread-log.md)
 - [An unread netlink reply kept a sandbox from being paused](unread-netlink-reply.md)
 - [No watchdog saw a restore that never ended](unwatched-deadlock.md)
 - [`forkyard up` deleted a directory called `env`](up-deletes-env.md)
 - [An upgrade cost every sandbox its processes](upgrade-loses-processes.md)
+- [A pause was acknowledged without packs that had gone with the old store](upload-outlives-its-store.md)
 - [An upload wrote through the links that a sandbox had left](upload-through-links.md)
 - [A capture drops what follows an urgent byte on a connection that is not accepted](urgent-byte-before-accept.md)
 - [Through E2B, verifiers and Inspect scored a program that we had interrupted](verifiers-reads-on.md)
+- [verifiers scored a rollout whose timeout a pause had used up](verifiers-scores-a-pause.md)
+- [The purge took a needed pack's last copy, and two kinds of lifecycle rule were misread](versions-and-rules.md)
 - [vmsplice kept evicted base pages alive](vmsplice-pins-bases.md)
 - [A parked sandbox with a full disk and an unlinked file could not wake](wake-on-a-full-disk.md)
 - [A pause fired timeouts on the wall clock](wall-clock-timeouts.md)
+- [An inotify watch was taken for one on a file of another file system](watch-on-another-file-system.md)
 - [A watch on a removed directory that was still in use kept a sandbox from being saved](watch-on-removed-directory.md)
 - [A watch reports a name of ours for a file that was unlinked and replaced](watch-sees-our-name.md)
+- [An open E2B watch undid an acknowledged pause](watch-undoes-a-pause.md)
 - [A watch in /sys refused every save, and a blocked timer's signals multiplied](watches-and-ticks.md)
 - [WebSockets outlived their clients](websockets-outlive-clients.md)
 - [Whose kill it was is guessed](whose-kill.md)
+- [Writes that waited for the store piled up in the daemon](writes-that-wait.md)
 - [A janitor with the wrong store lifts the capacity](wrong-janitor-lifts-the-capacity.md)
 - [A host with the wrong store acknowledged saves into it](wrong-store.md)
