@@ -40,3 +40,18 @@ func TestDoctor(t *testing.T) {
 		})
 	}
 }
+
+func TestDoctorBesideARunningHost(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB")
+	box, err := c.Create(t.Context(), "base")
+	if err != nil {
+		t.Fatal(err)
+	}
+	out, err := c.Command(t.Context(), "doctor", "--dir", t.TempDir()).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "ok       creating, snapshotting and forking a sandbox") {
+		t.Errorf("%v:\n%s", err, out)
+	}
+	if _, err := box.Run(t.Context(), "true"); err != nil {
+		t.Errorf("the host's own sandbox gives %v", err)
+	}
+}

@@ -3,7 +3,7 @@
 # tests of this directory and those of the packages that differ most with the kernel and the version of cgroups.
 #
 #   run.sh          what CI runs
-#   run.sh all      also every test of internal/sandbox, which takes about an hour
+#   run.sh all      also doctor beside a running cluster, and every test of internal/sandbox, which takes about an hour
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 guest=test/stock/guest.sh
@@ -13,6 +13,7 @@ trap 'for dir in "$work"/guest-*/; do $guest "$dir" down; done; rm -rf "$work"' 
 packages=(internal/sandbox/cgroup internal/host/warden internal/sandbox/pager internal/sandbox/process)
 declare -A only=([internal/sandbox/process]=CannotBeRead)
 timeout=12m
+extent=${1-}
 if [[ ${1-} == all ]]; then
 	packages=(internal/host/warden internal/sandbox/...)
 	only=()
@@ -44,7 +45,7 @@ try() {
 	$guest "$dir" run 'dpkg -i payload/*.deb >/dev/null' || return
 	while read -r package; do
 		local began=$SECONDS
-		if timeout 45m $guest "$dir" run "cd payload/$package && FORKYARD_CACHE=/root/payload FORKYARD_EMULATED=1 ./test -test.v -test.run=${only[$package]-.} -test.timeout $timeout" >"$dir/test.log" 2>&1; then
+		if timeout 45m $guest "$dir" run "cd payload/$package && FORKYARD_CACHE=/root/payload FORKYARD_EMULATED=1 FORKYARD_STOCK=$extent ./test -test.v -test.run=${only[$package]-.} -test.timeout $timeout" >"$dir/test.log" 2>&1; then
 			printf 'ok  \t%s\t%ds\t%d tests on %s\n' "$package" $((SECONDS - began)) "$(grep -c -e '--- PASS' "$dir/test.log")" "$1"
 		else
 			grep -v -e '^=== ' -e '--- PASS' "$dir/test.log" | tail -200

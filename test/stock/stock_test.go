@@ -4,6 +4,7 @@ package stock
 
 import (
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -47,7 +48,9 @@ func TestWrongKeysAreNamed(t *testing.T) {
 // A shell that forks meanwhile used to make a start fail, and was moved to another cgroup for good.
 func TestDoctorFromABusyShell(t *testing.T) {
 	// Under emulation an idle cluster takes over a core, and doctor starts another. See journal/bugs/doctor-beside-a-cluster.md.
-	defer stopRoles(t, "host", "janitor", "gateway")()
+	if os.Getenv("FORKYARD_STOCK") != "all" {
+		defer stopRoles(t, "host", "janitor", "gateway")()
+	}
 	out := onGuest(t, `before=$(</proc/$$/cgroup)
 		until pgrep -f 'forkyard-docto[r]-'; do :; done >/dev/null 2>&1 & # until its cluster has begun to start
 		trap 'kill $! 2>/dev/null || true' EXIT

@@ -38,6 +38,7 @@ func TestHeadsThatWaitTakeBoundedMemory(t *testing.T) {
 			silent := httptest.NewUnstartedServer(nil)
 			silent.URL = "http://" + silent.Listener.Addr().String()
 			p, request := start(t, time.Hour, silent), manyHeaders()+end
+			p.linger = time.Minute
 			const connections = 250
 			for range connections {
 				p.send(request)

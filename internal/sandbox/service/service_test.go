@@ -22,6 +22,8 @@ type program struct {
 	*Table
 	t      *testing.T
 	client *http.Client
+	// linger is for a test that leaves requests open. One that Close has cut short makes its answer, and then drops it.
+	linger time.Duration
 }
 
 func (*program) WakeForAnswer(context.Context) bool { return false }
@@ -51,8 +53,7 @@ func start(t *testing.T, patience time.Duration, server *httptest.Server) *progr
 		p.Close()
 		server.Close()
 		defer host.Close()
-		// An exchange that Close has cut short makes its answer, and then drops it.
-		for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(p.linger); ; time.Sleep(time.Millisecond) {
 			memory, disk := host.spool.Held()
 			if memory+disk == 0 && p.bytes.Load() == 0 && host.connections.Load() == 0 {
 				return
