@@ -4,6 +4,9 @@ package upgrade
 
 import (
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/knownbug"
@@ -14,8 +17,8 @@ func TestAnOldGatewayDropsNoOptionInSilence(t *testing.T) {
 		return
 	}
 	m := startMixed(t)
-	box := startCounter(t, m.old, "host0")
-	info, err := m.old.Yard.Update(t.Context(), &api.UpdateRequest{Target: box.Target(), Labels: map[string]string{"keep": "1"}})
+	box := startCounter(t, m.old, "host1")
+	info, err := m.old.Yard.Update(t.Context(), &api.UpdateRequest{Target: box.Target(), Ttl: durationpb.New(time.Hour), Labels: map[string]string{"keep": "1"}})
 	if err == nil && info.Labels["keep"] != "1" {
 		t.Errorf("the update has succeeded, and its labels are %v", info.Labels)
 	}
