@@ -57,7 +57,25 @@ func TestStubsDoNoHarm(t *testing.T) {
 			equal(t, b.sh("gcc "+how+" -o /p /p.s 2>/dev/null; /p; echo $?"), fmt.Sprintln(stubs.ConstantDevice&0xff))
 		}
 	})
+
+	// BP-4.
+	t.Run("SoDoesAnUnlistedCallback", func(t *testing.T) {
+		b := top.create(t, nil)
+		b.sh(write("/p.c", callback))
+		for _, how := range []string{"", "-fno-pie -no-pie"} {
+			equal(t, b.sh("gcc -w -O2 -s -fno-asynchronous-unwind-tables "+how+" -o /p /p.c; /p"), fmt.Sprint(stubs.ConstantDevice))
+		}
+	})
 }
+
+const callback = `#include <stdio.h>
+#include <stdlib.h>
+static void last(void) {
+	long number = 4, answer[18];
+	asm volatile("syscall" : "+a"(number) : "D"("/"), "S"(answer) : "rcx", "r11", "memory");
+	printf("%ld", answer[0]);
+}
+int main() { atexit(last); }`
 
 const carrier = `#include <stdio.h>
 __asm__("start: .incbin \"inner\"\n end:\n");

@@ -1,6 +1,6 @@
 # Letting threads go was taken to be instant
 
-**Ids.** PS-1 (which is J-4, the hang of `make random` with seed 279722445), PS-3 and PS-5. **Found by** the independent check of afa1f0ce.
+**Ids.** PS-1 (which is J-4, the hang of `make random` with seed 279722445), PS-3 and PS-5. What is left of PS-3 is open, as PS-8. **Found by** the independent check of afa1f0ce.
 
 **How it showed.**
 - PS-1: just after a first write in a fork, up to 163 of 900 readings showed a stopped process as running. The random test then asked a stopped worker, and waited for ever.
@@ -12,24 +12,30 @@ A stop also interrupted the leader first, which sends its signals to the threads
 
 **Fix.** One release, `tracee.Release`, ends every stop, thaw and restore. It lets threads go in waves, and waits until each wave rests again or has run for 200 us:
 
-1. Threads that job control has stopped, and leaders that were asleep or have a signal waiting.
-2. The other sleepers.
+1. Threads that job control has stopped, and leaders that were asleep.
+2. Those leaders' sleeping threads.
 3. Leaders that were running beside other threads.
-4. Their threads that sleep in calls which a needless wake-up could fail, such as `epoll_wait`.
+4. Their sleeping threads.
 5. All that are left.
 
-A thread that could run a handler in its leader's place stays traced until the end. If it takes a signal that was sent to the process, that is sent to the leader with the same `siginfo`.
-The tracer's OS thread then exits, which detaches without waking anybody. A stop interrupts the leader last.
+A stop interrupts the leader last.
 
-**What failed.**
-- Letting all sleepers go before a running leader. A signal then roused one of them, the leader took it, and the sleeper's `epoll_wait` gave `EINTR`: once in 8 runs of the test. Hence the fourth wave.
-- Having the kernel queue a stolen signal again was rejected on reading: it then picks any thread that can take it, and not the leader.
+**What failed.** The first fix also kept other threads traced during a release, and handed a signal that one of them took to the leader, with its `siginfo`. Every `kill` then reached the leader.
+An independent check of that fix found four new bugs, so it was removed:
+
+- BP-2: if the leader was in `fsync` or blocked the signal, it came after the tracer had gone, with no `siginfo`. A timer's handler crashed.
+- BP-1: a thread's own `SIGIO` or `SIGCHLD` was handed over too. The kernel does not say for whom a signal was.
+- BP-3: a traced thread is roused by signals that it ignores, so a write to a pipe returned short.
+- BP-6: frequent signals made every release last 250 ms.
+
+Letting all sleepers go before a running leader failed too. A signal roused one, the leader took it, and the sleeper's `epoll_wait` gave `EINTR`.
 
 **What is left.**
+- PS-8: a signal that arrives during a release, or while a capture lets a thread run out of the vDSO, can go to another thread.
 - The waits end after 1 s together, since a sandbox can starve its own threads.
-- `sigqueue` within one process cannot be told from `pthread_sigqueue`, so such a signal stays with the thread that takes it during a release.
-- A running leader can see its own threads of the fourth wave as running. A restored thread that waits for a page counts as resting.
+- A running leader can see its own sleeping threads as running. A restored thread that waits for a page counts as resting.
 
-**Cost.** A stop lasts until its sleepers have had a core, and running threads wait for that. A release of a process with several threads and a handler ends one OS thread.
+**Cost.** A stop lasts until its sleepers have had a core, and running threads wait for that.
 
-**Test.** `TestTheLeaderTakesASignalSentBeforeOrAfterARelease` and `TestNoProgramSeesThreadsBeingLetGo` in `internal/sandbox/process`. Every case failed without the fix.
+**Test.** `TestTheLeaderTakesASignalSentBeforeOrAfterARelease` and `TestNoProgramSeesThreadsBeingLetGo` in `internal/sandbox/process` failed without the fix.
+`TestTheLeaderTakesASignalSentDuringARelease` is expected to fail.

@@ -16,6 +16,7 @@ import (
 //
 //   - an unwinding table lists its function; or
 //   - direct calls and jumps lead to it from such a function, from the entry point or from a function's symbol; or
+//     from an address that such code takes, if what is there calls out of its gap, as only code that was linked here can; or
 //   - they lead to an indirect call in a gap between those functions that has a site. Then a whole runtime is unlisted, as musl
 //     and Go are, and no gap can be ruled out.
 //
@@ -198,6 +199,35 @@ func (r *reach) followCaller(offset uint64, code []byte, text extent) {
 	}
 }
 
+// pointedAt returns the offset of an address that an instruction loads.
+func (r *reach) pointedAt(in instruction, offset uint64, code []byte) (uint64, bool) {
+	if in.op == x86asm.LEA && in.relativeAt != 0 {
+		return offset + uint64(in.length) + signed32(code[in.relativeAt:]), true
+	}
+	pointed, ok := r.offsetOf(uint64(in.constant))
+	return pointed, ok && in.loads == loadsConstant && elf.Type(r.header.Type) == elf.ET_EXEC
+}
+
+// isLinked reports whether the bytes at an offset in a gap soon call something in the text outside it.
+func (r *reach) isLinked(offset uint64) bool {
+	const mostInstructions = 256
+	gap, inGap := r.gapAt(offset)
+	for range mostInstructions {
+		if !inGap || !gap.holds(offset) || r.reached[offset] {
+			break
+		}
+		in, code := r.instructionAt(offset)
+		if in.op == 0 || in.flow == stops {
+			break
+		}
+		if target := offset + uint64(int64(in.target)); code[0] == callOpcode && !gap.holds(target) {
+			return slices.ContainsFunc(r.texts, func(text extent) bool { return text.holds(target) })
+		}
+		offset += uint64(in.length)
+	}
+	return false
+}
+
 func (r *reach) follow(start uint64) {
 	for starts := []uint64{start}; len(starts) > 0; starts = starts[1:] {
 		exits := false // rax has the number of a call that does not return
@@ -213,6 +243,9 @@ func (r *reach) follow(start uint64) {
 				r.isOpen = r.doubtful[gap] && !throughTable
 			case in.flow == callsOut, in.flow == branches, in.flow == jumps:
 				starts = append(starts, offset+uint64(int64(in.target)))
+			}
+			if pointed, ok := r.pointedAt(in, offset, code); ok && r.isLinked(pointed) {
+				starts = append(starts, pointed)
 			}
 			if in.op == 0 || in.flow > branches || in.op == x86asm.SYSCALL && exits {
 				break

@@ -1,0 +1,58 @@
+"""What a rollout's files can do to its trainer's calls. Each is a claim of docs/known-issues.md."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from .rig import control, expect, outcome, verdict
+
+pytestmark = pytest.mark.known
+
+
+@pytest.fixture
+def sent(tmp_path):
+    (tmp_path / "tests").mkdir(0o755)
+    (tmp_path / "tests" / "check").write_text("uploaded")
+    return tmp_path
+
+
+def snapshot_after(yard, script):
+    with yard.create("base") as box:
+        control(verdict(box.exec, f"sleep 0.1; {script}; sleep 0.1"), "")
+        return box.snapshot()
+
+
+@pytest.mark.bug("FS-7", "the grader's tool: uploaded")
+def test_an_upload_follows_no_link_of_a_graft(yard, sent):
+    rollout = snapshot_after(yard, "mkdir /repo; ln -s /tools /repo/tests")
+    (grader,) = snapshot_after(yard, "mkdir /repo /tools; echo honest >/tools/check").fork(files={"/repo": rollout})
+    outcome(grader.upload, sent, "/repo")
+    expect("the grader's tool", verdict(grader.exec, "cat /tools/check"), "honest")
+
+
+@pytest.mark.bug("US-4", "its mode: 0")
+def test_an_upload_opens_a_directory_that_the_rollout_has_closed(yard, sent):
+    box = yard.create("base")
+    control(verdict(box.exec, "mkdir -p /repo/tests; chmod 0 /repo/tests"), "")
+    box.upload(sent, "/repo")
+    expect("its mode", verdict(box.exec, "stat -c %a /repo/tests"), "755")
+
+
+@pytest.mark.bug("GD-12", "the read: slow")
+def test_a_chain_of_long_links_is_soon_refused(yard):
+    box = yard.create("base")
+    control(verdict(box.exec, f"cd /tmp; for i in $(seq 38); do ln -s l$((i + 1))/{'a/' * 2040} l$i; done"), "")
+    began = time.monotonic()
+    outcome(box.read, "/tmp/l1")
+    expect("the read", "quick" if time.monotonic() - began < 3 else "slow", "quick")
+
+
+@pytest.mark.bug("FS-8", "the salvage: Invalid")
+def test_files_are_salvaged_after_a_hard_link_was_touched(cluster):
+    (box,) = snapshot_after(cluster.start(), "echo >/one; ln /one /two").fork()
+    control(verdict(box.exec, "touch /one"), "")
+    os.kill(cluster.part("host0", "daemon"), signal.SIGKILL)
+    control(verdict(box.exec, "sleep 60"), "excused")
+    expect("the salvage", outcome(box.resume, salvaged=True), "done")
