@@ -1,0 +1,13 @@
+# The console's errors vanish
+
+**Status.** Open.
+
+**Ids.** WB-4. **Found by** the independent check of afa1f0ce.
+
+**How it shows.** "Open a fork" of a sandbox with a traced process is refused, but the error shows off screen, for under 2 s. A terminal that is closed during a network cut looks closed, and its fork lives on for up to an hour.
+
+**Cause.** A click's error goes to `#problem`, at the top of the page, which `keepFresh` (`internal/gateway/console/static/page.js`) clears after each refresh. `onclose` (`terminal.js`) ignores the outcome of its `Destroy`.
+
+**Likely cure,** not tried. Give the errors of clicks a place of their own, in view, until they are dismissed. Await the `Destroy`, and report its failure there.
+
+**Test.** `TestConsoleKeepsTheErrorOfAClick`, in `test/e2e/console_bugs_test.go`. It has the refused fork alone.

@@ -1,0 +1,13 @@
+# Narrowing open egress resets connections with a listed name
+
+**Status.** Open.
+
+**Ids.** GO-6. **Found by** the independent check of afa1f0ce.
+
+**How it shows.** A sandbox with open egress is connected to `model.example.org`. After `forkyard update --network model.example.org` that connection gets `ECONNRESET`, and its command is scored. With the address listed in place of the name, it goes on.
+
+**Cause.** `SetPolicy` (`internal/sandbox/egress/relay.go`) judges flows by the names learnt so far, and `learn` notes none that the policy of the time did not list.
+
+**Likely cure,** not tried. Call `refreshNames` before any flow is cut, outside `relay.mu`. Wildcards and answers that vary need more: learn from every lookup, with the care of `questionAlone`, so that a sandbox cannot forge an answer.
+
+**Test.** `test_narrowing_keeps_a_connection_with_a_listed_name`, in `sdk/python/tests/bugs/test_egress.py`.

@@ -1,0 +1,13 @@
+# Neighbours use up a host's connections, and a bystander's refusals are scored
+
+**Status.** Open.
+
+**Ids.** GO-14. **Found by** the independent check of afa1f0ce.
+
+**How it shows.** 31 sandboxes on a host have 50 connections each, a fifth of their limit. A further one opens 15. Seven are refused, and its command ends with no `Interrupted`. By reading, DNS queries are dropped and connections to ports refused alike.
+
+**Cause.** Beyond 1,536 of the host's 2,048, a sandbox gets only 8. `countConnection` (`internal/sandbox/egress/network.go`) gives one error for the sandbox's limit and for the host's, and `decide` (`relay.go`) marks no fault.
+
+**Likely cure,** not tried. Tell the two apart, and mark the running commands `Interrupted` for the host's, as a shortage of threads does. Size the host's limit by its descriptors and the sandboxes that it is to hold.
+
+**Test.** `test_a_hosts_shortage_of_connections_is_not_scored`, in `sdk/python/tests/bugs/test_egress.py`.

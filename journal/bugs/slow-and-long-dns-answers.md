@@ -1,0 +1,13 @@
+# Names that resolve on the host fail in a sandbox
+
+**Status.** Open.
+
+**Ids.** GO-5. **Found by** the independent check of afa1f0ce.
+
+**How it shows.** With open egress, a resolver that takes 2.5 s for each query gives "Temporary failure in name resolution". With a list of names alone, a listed name whose answer is over 512 bytes (38 addresses) gives "Name or service not known". Neither is `Interrupted`.
+
+**Cause.** glibc waits 5 s, but `dnsTimeout` (`internal/sandbox/egress/dns.go`) drops an answer after 2 s. The long answer is truncated, as the sandbox's `resolv.conf` has no `edns0`. glibc then turns to TCP, which `resolveTCP` resets unless any name may be looked up.
+
+**Likely cure,** not tried. Go on listening to one server while the next is asked, for as long as a program may wait. Read queries that come by TCP, put them through the checks of `lookUp`, and ask by TCP when an answer is truncated, in `refreshNames` too.
+
+**Test.** `test_a_name_resolves_as_on_the_host`, in `sdk/python/tests/bugs/test_egress.py`.
