@@ -58,7 +58,7 @@ func TestStubsDoNoHarm(t *testing.T) {
 		}
 	})
 
-	// BP-4.
+	// BT-4.
 	t.Run("SoDoesAnUnlistedCallback", func(t *testing.T) {
 		b := top.create(t, nil)
 		b.sh(write("/p.c", callback))

@@ -7,6 +7,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Inspect scored a sample whose time limit a fault had used up](abandoned-commands-lost-time.md)
 - [An interrupted `ADD` of an archive fails at its second try](add-is-not-made-again.md)
 - [`ADD` reset the directories that its archive did not list](add-resets-directories.md)
+- [An allowed name's address is refused after a park, a pause or a fork](allowed-address-forgotten.md)
 - [Calls that the host answers could be interrupted](answered-calls.md)
 - [Any reply with the status 200 counted as a stored pack](any-200-is-stored.md)
 - [An archive killed its host, or held it](archive-exhausts-host.md)
@@ -27,10 +28,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Captures took memory that the budget did not count](capture-memory.md)
 - [A capture copied what forked workers shared, got them killed, and succeeded](capture-unshares-workers.md)
 - [Captures of offloaded sandboxes deadlocked each other](captures-deadlock.md)
+- [A chain of long links holds the daemon](chain-of-long-links.md)
 - [A process's child lost pages that its parent was freeing](child-loses-pages.md)
 - [Children expire before their fork is answered](children-expire-early.md)
 - [A fork succeeds with children that never ran](children-never-ran.md)
 - [Chromium hung once under `make torture`](chromium-hangs.md)
+- [The Go client's `Conn.Close` throws away what `Write` has accepted](close-drops-written-bytes.md)
+- [A closed connection counts for as long as its server leaves it open](closed-connections-count.md)
 - [A new gateway closed all egress, and that was scored](closed-egress-scored.md)
 - [After a restore of etcd, saves were acknowledged that leant on collected packs](collected-since-the-backup.md)
 - [A collection across an outage of the store stays undecided](collection-across-an-outage.md)
@@ -40,13 +44,22 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Compaction destroyed states that a backup of etcd held](compaction-ruins-a-backup.md)
 - [A compose file was not read as Compose reads it](compose-differences.md)
 - [The providers passed over `restart`, `tty` and some links](compose-settings-passed-over.md)
+- [A late answer replaces the console's open dialog](console-dialog-replaced.md)
+- [The console's errors vanish](console-errors-vanish.md)
+- [The console's fork joins the run that it looks at](console-fork-joins-the-run.md)
+- [The console has no form in Firefox, and a reload signs out](console-key-not-kept.md)
+- [The console misreads some labels and keys, and drops the focus](console-labels-focus-and-keys.md)
+- [The console shows old data as current](console-shows-old-data.md)
 - [Making paged memory plain needs the area twice](conversion-needs-room.md)
 - [Copies changed other files, and a cut connection looked whole](copies-and-forwards.md)
 - [Builds gave another image than Docker's, and one could spoil the cache](copy-differs-from-docker.md)
 - [A core_pattern helper ran on a sandbox's bytes](core-pattern.md)
 - [The limiter killed a program for the pages that we had taken](counted-our-pages.md)
+- [`forkyard cp` loses modes and hard links](cp-loses-modes.md)
 - [`forkyard cp` let a sandbox write elsewhere on the client's machine](cp-makes-outward-links.md)
 - [CPU clocks and limits began again](cpu-clocks.md)
+- [A forwarded connection that dies with its gateway is scored](cut-inbound-connection-is-scored.md)
+- [E2B's proxy blames the port for a request that we have cut](cut-request-blames-the-port.md)
 - [A program took half of an upload to its port for the whole](cut-upload-looks-whole.md)
 - [Damage to one pack spread to strangers](damage-spreads.md)
 - [A damaged OCI layout was imported without an error](damaged-layer.md)
@@ -55,6 +68,8 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Dead TCP sockets came back as something else](dead-tcp-sockets.md)
 - [A sandbox can earn an excuse by delaying the start of its own command](delayed-start-is-excused.md)
 - [A new file gets the number of a deleted one that is still held](deleted-files-numbers.md)
+- [`/dev/null` cannot be given a mode](devices-cannot-be-changed.md)
+- [`diff` fails for a fork of a sandbox, and `--files` takes no beginning of an id](diff-of-a-fork.md)
 - [Directories' link counts, times and places change after a fork](directories-after-a-fork.md)
 - [The disk's limit depends on history](disk-limit-history.md)
 - [A sandbox is displaced again and again](displaced-again.md)
@@ -66,11 +81,15 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [docker-py got a part of a container's output, with no error](docker-logs-gives-a-part.md)
 - [A container's end was misreported, and its signals reached too far](docker-main-process.md)
 - [`docker pause` swallowed the report of a fault](docker-pause-swallows-a-fault.md)
+- [Under TLS, docker-py's `exec_run` returns cut output with no error](docker-py-under-tls.md)
 - [Dockerfiles built to another image than Docker's](dockerfile-differences.md)
 - [The test of `doctor` ran two clusters in a guest that could hardly carry one](doctor-beside-a-cluster.md)
+- [After a fork, listings give `.` and `..` wrong inode numbers](dot-entries-after-a-fork.md)
 - [`download` wrote outside its destination](download-escape.md)
 - [A drain of a host that has just restarted pauses nothing](drain-after-restart.md)
+- [With records at a third of etcd's quota, a renewal, a drain and a pause with a hold within three minutes take it to `NOSPACE`](drain-and-hold-fill-etcd.md)
 - [A drain said nothing of its host's death](drain-hides-a-crash.md)
+- [A drained host takes sandboxes again once its daemon starts afresh, as after a cut from etcd](drain-is-forgotten.md)
 - [`tcdrain` failed, `pread` was short, `..` led to the root, and ids came again](drains-parents-and-ids.md)
 - [A backup that was tried out beside its cluster harmed that cluster](drill-beside-the-cluster.md)
 - [A thread that died at the wrong moment could fail a first write with `ETXTBSY`](dying-thread-fails-a-write.md)
@@ -87,11 +106,14 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A sandbox's /etc/passwd made an E2B listing use up a gateway's memory](e2b-listing-memory.md)
 - [Through E2B, a program that passed its own memory limit was not scored](e2b-memory-limit.md)
 - [E2B's pause after a drain did nothing, and the sandbox was destroyed](e2b-pause-after-drain.md)
+- [E2B's `create` from a snapshot asks the registry first](e2b-snapshot-asks-the-registry.md)
 - [Through E2B, our faults still came as timeouts](e2b-timeouts.md)
 - [A host saved into an earlier copy of the store, or into a mistyped bucket of a new cluster](earlier-copy-of-the-store.md)
+- [Egress drops a server's early answer to an upload](early-answer-dropped.md)
 - [A pipeline that waited in `splice` could not be paused](earned-faults.md)
 - [A sandbox could earn a fault with its memory](earned-memory-faults.md)
 - [A list of names allowed any address](echoed-query.md)
+- [One member of etcd that comes back empty, as a cluster of its own, ends the sandboxes of each host that turns to it](empty-member-of-etcd.md)
 - [A capture drops a ^D that follows a literal return](end-of-file-behind-a-return.md)
 - [A capture that never ended wedged its pause group, `destroy` and the host's shutdown](endless-capture.md)
 - [Errors passed a sandbox's escape sequences to the terminal](errors-drive-the-terminal.md)
@@ -108,6 +130,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A FIFO's new reader sees a hangup that only an older one should](fifo-hangs-up-early.md)
 - [The daemon's own signals made a file call's copy-up start afresh](file-call-copies-afresh.md)
 - [File calls behind a link into `/dev`, and a terminal's input that did not end](file-calls-behind-links.md)
+- [File calls take a gateway's memory without bound](file-calls-fill-a-gateway.md)
 - [Under a limit on file size, a fork could not write to a larger inherited file](file-size-limit.md)
 - [A first write to a sparse file holds up the siblings that have it](fill-holds-siblings.md)
 - [A power cut during the first start](first-start-cut.md)
@@ -139,12 +162,15 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A graft renumbers files that the rollout never touched](graft-renumbers.md)
 - [A graft hands a descriptor to another file](graft-swaps-an-open-file.md)
 - [A mounted data set takes a fork's room](graft-takes-room.md)
+- [A destroy or a rollback ends a forwarded connection cleanly](half-an-answer-ends-cleanly.md)
 - [Our Harbor provider gave the agent its tests, and read three compose settings otherwise than Docker](harbor-compose-order.md)
 - [A verifier could not read private tests, and two compose settings were misread](harbor-tests-unreadable.md)
 - [Through E2B, Harbor scores what it should not](harbor-through-e2b.md)
 - [Harbor's own timeout after a pause was scored](harbor-timeout.md)
+- [A stream of events has one try's headers and another's body](headers-of-an-earlier-try.md)
 - [A small writer was held for ever](held-for-ever.md)
 - [A held command waited with no error](held-in-silence.md)
+- [A hold for an outage of etcd is scored](hold-without-etcd-is-scored.md)
 - [A host that had served a restore drill made the real cluster lose every sandbox](host-from-a-drill.md)
 - [Neighbours used up the host's threads, and a bystander's failure was scored](host-threads.md)
 - [A wait for the host uses up an agent's time, and that is scored](host-uses-up-agents-time.md)
@@ -158,13 +184,16 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [One import of a small tar killed its host](import-memory.md)
 - [An import takes the room that is reserved for pauses](import-passes-capacity.md)
 - [Old and new processes see other inode numbers](inode-numbers.md)
+- [Streamed input never arrived, and the command timed out](input-that-starves-or-is-dropped.md)
 - [A capture changes the unread input of a terminal with `EXTPROC` or `PARMRK`](input-under-extproc-and-parmrk.md)
 - [With a bounded transcript, Inspect scores a fault in a long sample](inspect-bounded-transcript.md)
 - [Inspect's file calls need the working directory](inspect-files-need-a-directory.md)
 - [Inspect's second run got the task as it was before an edit](inspect-stale-task.md)
 - [A build step that we had interrupted was cached](interrupted-build-step.md)
+- [A janitor that starts without `--capacity` lifts the limit for all, even after it has gone](janitor-lifts-the-capacity.md)
 - [Three small gaps of the protocol](janitor-restarts.md)
 - [A talkative job waited a minute for a caller that could not come back](job-waits-for-a-caller.md)
+- [The tails of `keep=` are outside the host's limit on output](kept-tails.md)
 - [A command's key stood for too little](keyed-commands-and-their-input.md)
 - [A fork with a key gave a generation that hid a loss](keyed-forks-and-generations.md)
 - [`up` replaced a user's keys, a failed rollback lost its sandbox, and a whole backup goes unnoticed](keys-rollbacks-and-whole-backups.md)
@@ -196,14 +225,23 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [More small differences of builds, copies and the E2B layer](more-small-differences.md)
 - [An mremap of several mappings moved some](mremap-of-several.md)
 - [Sockets name another peer or address once theirs has gone](names-of-dead-peers.md)
+- [Narrowing open egress resets connections with a listed name](narrowing-resets-listed-names.md)
+- [Neighbours use up a host's connections, and a bystander's refusals are scored](neighbours-use-up-connections.md)
 - [A nested option took a gigabyte of a gateway](nested-docker-option.md)
+- [An image's nested indexes make a gateway grow without bound](nested-indexes.md)
+- [On etcd 3.4.16 with JWT tokens, a new password shuts every role out until its token expires](new-password-on-an-early-etcd.md)
+- [A read never changes the access time](no-access-times.md)
 - [A failed write to a hard link prevented every capture](no-link-count.md)
+- [After a restore of an etcd with users, running hosts do not log in again, and stay dead](no-login-after-a-restore.md)
 - [A label, or a list of two halves, passed `--no-open-egress`](no-open-egress-passed.md)
 - [`save_every` saved nothing while output was being followed](no-saves-while-following.md)
 - [Three things are shown otherwise than in a container](not-as-in-a-container.md)
 - [Notices piled up in the daemon](notices-pile-up.md)
 - [After an offload, workers that only read were killed](offload-multiplies-workers.md)
+- [A gateway of 4cffd5c6 ignores a newer client's options](old-gateway-ignores-options.md)
 - [After an upgrade, saves and images with no processes were refused](old-saves-without-processes.md)
+- [Siblings that each read a large file in one call are lost](one-large-read.md)
+- [Siblings that each write a large file in one call are lost](one-large-write.md)
 - [A connection that waits to be accepted takes its listener's later options](options-of-waiting-connections.md)
 - [Ready events and waiting threads change their order](order-of-events-and-waiters.md)
 - [An outage that used up an agent's time was scored](outage-uses-up-agents-time.md)
@@ -223,6 +261,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A park marked robust mutexes in files as left by the dead](park-marks-robust-mutexes.md)
 - [A parked sandbox with a running command never woke](parked-and-never-woken.md)
 - [A capture cuts text that was pasted into a terminal](pasted-text-is-cut.md)
+- [A pause drops a lookup that is under way](pause-drops-a-lookup.md)
 - [A pause gave up on a sandbox for its size](pause-gives-up-for-size.md)
 - [A pause and a resume hid a loss that somebody else had recovered](pause-hides-a-loss.md)
 - [A pause by label missed the forks that were made during it](pause-misses-forks.md)
@@ -245,17 +284,22 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A reader that came while the host copied a file up mapped the old bytes](reader-during-a-fill.md)
 - [A process whose first thread had exited kept reading a file's old bytes](reader-without-a-first-thread.md)
 - [Many reads at once cost a host its sandboxes](reads-at-once.md)
+- [After some 14,000 saves that each leave a new file, a running sandbox's saves and its next resume are `Invalid`](record-outgrows-its-limit.md)
 - [A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted](redial-forgets-shutdown.md)
+- [A whiteout beneath what its layer has replaced acts on other files](redundant-whiteouts.md)
 - [The create that followed an import was refused for disk that was free](refused-after-an-import.md)
 - [A debugger keeps its sandbox from being paused](refused-pauses.md)
 - [Sandboxes expire while etcd's quota has their renewals refused](refused-renewals-use-up-lives.md)
 - [A sibling whose labels changed while it was paused could not be written again, and failed others' changes](relabelled-sibling.md)
+- [Egress takes port 53 from a sandbox](relay-takes-port-53.md)
 - [Letting threads go was taken to be instant](release-of-threads.md)
 - [What has lost its name can come back in the wrong place](removed-names-lead-elsewhere.md)
 - [Lives ended while their owners were trying to renew them, and others became a day](renewals-that-could-not-land.md)
+- [A client's own repeat swallows a read's `Interrupted`](repeat-swallows-interrupted.md)
 - [A repeated fork queues behind itself](repeated-fork-queues.md)
 - [A repeated rollback hides a later loss](repeated-rollback-hides-a-loss.md)
 - [A host that missed one reply of etcd ended all its sandboxes](reply-lost-before-a-compaction.md)
+- [A service's request that is sent again uses up the program's own timer](resent-request-uses-up-a-timer.md)
 - [A capture drops a connection that was reset before it was accepted](reset-before-accept.md)
 - [We reset a command's outside connections, and its failure was scored](reset-connections.md)
 - [A restore needed more processes than the sandbox had, so one near its limit was lost](restore-at-the-process-limit.md)
@@ -271,6 +315,8 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A rollback that failed threw the sandbox's state away](rollback-after-files-alone.md)
 - [A repeated rollback hid a later loss](rollback-repeated-by-its-own-handle.md)
 - [Rollbacks fill etcd, and every host freezes](rollbacks-fill-etcd.md)
+- [Root's write clears a setuid bit](root-clears-setuid.md)
+- [A change to an inherited file with two names makes a salvage fail](salvage-and-hard-links.md)
 - [Keyed commands ran again on salvaged files](salvage-forgets-keys.md)
 - [A salvage was given up at the first obstacle](salvage-given-up-too-soon.md)
 - [After a salvage, `upload` follows the sandbox's own links](salvage-trusts-links.md)
@@ -293,6 +339,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A silent endpoint held a call for a minute](silent-endpoint.md)
 - [In Python, a resume by label rolled rollouts back in silence](silent-resume.md)
 - [After a long stall, a job that had nothing to do interrupted the next command](sleeper-taken-for-busy.md)
+- [Names that resolve on the host fail in a sandbox](slow-and-long-dns-answers.md)
 - [A host is very slow before it refuses](slow-before-refusing.md)
 - [A slow first write was called `Uncapturable`](slow-copy-uncapturable.md)
 - [A slow restore fired a command's own timeout](slow-restore.md)
@@ -304,6 +351,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Smaller ways to hurt a neighbour](smaller-holes.md)
 - [Copying a smaller library over a loaded one made a pause impossible to resume](smaller-library-never-resumes.md)
 - [A later snapshot made our providers score a timeout that a pause had used up](snapshot-hides-a-pause.md)
+- [A long snapshot uses up a running program's own timeout](snapshot-uses-up-a-timeout.md)
 - [The file of a bound socket is a new one after a restore](socket-file-is-new.md)
 - [Every socket belonged to root after a restore](socket-owner.md)
 - [A command that waited in `splice` on its stdout stopped its timeout, and every capture](splice-on-stdout.md)
@@ -312,9 +360,11 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A restore ended a wait with the deadline of an earlier one](stale-deadline.md)
 - [A warden that stood still acted on stale deadlines](stale-deadlines.md)
 - [A stale hint makes a sandbox unreachable](stale-hint.md)
+- [After a reboot, deploy/'s scripts can take one daemon for another, and so pass over one or stop the wrong one](stale-pid-files.md)
 - [A stall could fail the first write to a mapped file](stall-fails-a-first-write.md)
 - [A job from `start` failed in a stall, and what it left was scored](started-job-in-a-stall.md)
 - [Discards starved a page fault](starved-fault.md)
+- [`cluster.sh stop` on all machines at once loses running sandboxes, and exits with 0](stop-on-all-machines.md)
 - [A daemon that stood still for 7 s was killed](stopped-daemon.md)
 - [A restore killed a stopped process whose group had a zombie](stopped-job-killed.md)
 - [A stopped terminal or a full listen queue kept a sandbox from being paused](stopped-terminal-full-queue.md)
@@ -328,14 +378,17 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Stubs were written into data that lies in the text](stubs-in-data.md)
 - [A transfer that was half done swallows a reset](swallowed-reset.md)
 - [An E2B template whose start command was killed for memory was published](template-killed-for-memory.md)
+- [A script that had just been written was "Text file busy"](text-file-busy.md)
 - [A thaw could miss a thread, and nobody was told](thaw-misses-a-thread.md)
 - [The first capture crashed a thread that waited next to a call site](thread-blocked-in-site.md)
+- [A restore counts a timeout from its thread's last wake-up](timeout-from-last-wake.md)
 - [A stopped timer was started by a restore, and two other kinds of timer lost the sandbox](timers.md)
 - [Times and attributes change at a fork](times-and-attributes.md)
 - [An `O_TMPFILE` that has had its name can be given another](tmpfile-linked-twice.md)
 - [`download` joined two versions of a file](torn-download.md)
 - [Two first writes and a seek stopped a sandbox for good](two-first-writes-deadlock.md)
 - [`raise-level` succeeds beside an older gateway that shares its machine with a newer one](two-gateways-on-a-machine.md)
+- [`etcd.sh` cannot mend two members that have lost their disks, if both start at once](two-lost-disks-of-etcd.md)
 - [A UDP socket with a datagram and an error refuses every save](udp-data-and-error.md)
 - [What waits in a UDP socket comes back changed, or not at all](udp-queue-differs.md)
 - [The shared connection bounded neither headers nor open calls](unbounded-shared-connection.md)
@@ -351,8 +404,10 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [No watchdog saw a restore that never ended](unwatched-deadlock.md)
 - [`forkyard up` deleted a directory called `env`](up-deletes-env.md)
 - [An upgrade cost every sandbox its processes](upgrade-loses-processes.md)
+- [A rollout decides what `upload` makes of the grader's tests](upload-meets-a-directory.md)
 - [A pause was acknowledged without packs that had gone with the old store](upload-outlives-its-store.md)
 - [An upload wrote through the links that a sandbox had left](upload-through-links.md)
+- [`upload` follows a rollout's link in a graft, or from before an upgrade](upload-trusts-old-links.md)
 - [A capture drops what follows an urgent byte on a connection that is not accepted](urgent-byte-before-accept.md)
 - [Through E2B, verifiers and Inspect scored a program that we had interrupted](verifiers-reads-on.md)
 - [verifiers scored a rollout whose timeout a pause had used up](verifiers-scores-a-pause.md)
@@ -360,6 +415,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [vmsplice kept evicted base pages alive](vmsplice-pins-bases.md)
 - [A parked sandbox with a full disk and an unlinked file could not wake](wake-on-a-full-disk.md)
 - [A pause fired timeouts on the wall clock](wall-clock-timeouts.md)
+- [A recursive E2B watch dies when a directory becomes a file](watch-and-a-replaced-directory.md)
 - [An inotify watch was taken for one on a file of another file system](watch-on-another-file-system.md)
 - [A watch on a removed directory that was still in use kept a sandbox from being saved](watch-on-removed-directory.md)
 - [A watch reports a name of ours for a file that was unlinked and replaced](watch-sees-our-name.md)
@@ -367,6 +423,8 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A watch in /sys refused every save, and a blocked timer's signals multiplied](watches-and-ticks.md)
 - [WebSockets outlived their clients](websockets-outlive-clients.md)
 - [Whose kill it was is guessed](whose-kill.md)
+- [After a move, workers can pass the memory limit](workers-pass-the-limit.md)
+- [Forked workers use up the daemon's descriptors](workers-use-up-descriptors.md)
 - [Writes that waited for the store piled up in the daemon](writes-that-wait.md)
 - [A janitor with the wrong store lifts the capacity](wrong-janitor-lifts-the-capacity.md)
 - [A host with the wrong store acknowledged saves into it](wrong-store.md)

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-2. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-2. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** A program resolves `a.example.org` under `network=["*.example.org"]`, with a TTL of an hour, and keeps the address, as many HTTP clients do. After a park, a pause or a fork its next connection is refused, with no `Interrupted`. So it is for an exact name whose resolver gives another address the next time, as a CDN's does.
 

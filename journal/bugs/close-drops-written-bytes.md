@@ -1,6 +1,6 @@
 # The Go client's `Conn.Close` throws away what `Write` has accepted
 
-**Ids:** GO-17, which is open. **Found by** the independent check of afa1f0ce.
+**Ids:** CX-17, which is open. **Found by** the independent check of afa1f0ce.
 
 **How it showed.** `Write` of 5,000,000 bytes and `Close` both returned nil. A slow reader got 1,052,645 and a reset.
 

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-4. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-4. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** A program makes 400 connections, one at a time, and closes each. The server does not close at EOF. From the 257th on all are refused, with no `Interrupted`, and so is a new program's 65 s later. After one such connection, by a program that has exited, a pause makes an unrelated `sleep` `Interrupted`. By reading, that sandbox is never parked, and uses up the host's 2,048 connections.
 

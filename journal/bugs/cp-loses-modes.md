@@ -1,6 +1,6 @@
 # `forkyard cp` loses modes and hard links
 
-**Id.** GO-13. **Found** by the independent check of afa1f0ce.
+**Id.** CX-13. **Found** by the independent check of afa1f0ce.
 
 **How it showed.** Hard links became two files, and a top directory of mode 700 became 755. Out of a sandbox, 1777 and 555 became 755. `cp ID:/LINK/../out` gave the files of `/out`.
 

@@ -1,6 +1,6 @@
 # E2B's proxy blames the port for a request that we have cut
 
-**Ids:** GO-18, which is open. **Found by** the independent check of afa1f0ce.
+**Ids:** CX-18, which is open. **Found by** the independent check of afa1f0ce.
 
 **How it showed.** A request to a healthy server was under way when its host was drained. The answer was 502, "port is not open", as for a dead server.
 

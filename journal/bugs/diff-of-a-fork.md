@@ -1,6 +1,6 @@
 # `diff` fails for a fork of a sandbox, and `--files` takes no beginning of an id
 
-**Ids:** GO-16, which is open. **Found by** the independent check of afa1f0ce.
+**Ids:** CX-16, which is open. **Found by** the independent check of afa1f0ce.
 
 **How it showed.** `forkyard diff CHILD` said "there is no sandbox or snapshot", and `create --files /opt=PREFIX` "not found".
 

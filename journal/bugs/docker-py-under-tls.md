@@ -1,6 +1,6 @@
 # Under TLS, docker-py's `exec_run` returns cut output with no error
 
-**Id.** GO-9. **Found** by the independent check of afa1f0ce.
+**Id.** CX-9. **Found** by the independent check of afa1f0ce.
 
 **How it showed.** After its gateway stopped, `exec_run` returned a part of the output, with the exit code `None`, or the true one if the command had ended. Without TLS it raises.
 

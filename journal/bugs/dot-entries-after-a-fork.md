@@ -1,6 +1,6 @@
 # After a fork, listings give `.` and `..` wrong inode numbers
 
-**Ids.** BP-5. Open. **Found by** the independent check of 138dca40.
+**Ids.** BT-5. Open. **Found by** the independent check of 138dca40.
 
 **How it shows.** `readdir` gives both the same number, which is not what `stat` gives. Other entries are right. afa1f0ce does the same.
 

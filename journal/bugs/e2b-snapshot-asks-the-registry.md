@@ -1,6 +1,6 @@
 # E2B's `create` from a snapshot asks the registry first
 
-**Id.** GO-12. **Found** by the independent check of afa1f0ce.
+**Id.** CX-12. **Found** by the independent check of afa1f0ce.
 
 **How it showed.** With a mirror of `docker.io` that answered 429, a snapshot could not be started.
 

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-3. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-3. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** A server answers 401 or 413 and closes, without reading a body of 2 MB. On the host a client gets that answer 300 times in 300, and in a sandbox 146 and 171 times. The rest are `ECONNRESET`, or now and then a clean end with no bytes.
 

@@ -22,7 +22,7 @@
 
 **What else was considered.**
 - Spending the key after the last listing saves one. The model shows a late try then destroying a sandbox that was made between the two.
-- A host at first compared the labels in its own copy of a record, and so missed a sandbox that `update` had labelled (BC-1). It now reads the record again.
+- A host at first compared the labels in its own copy of a record, and so missed a sandbox that `update` had labelled (BY-1). It now reads the record again.
 - Refusing a repeat acknowledges a pause that was undecided.
 - A record's own revision cannot stand in for its index entry's: a large fork's children are written before they can be seen.
 
@@ -30,11 +30,11 @@
 
 **Limits.**
 - A key is remembered for 15 minutes, so a gateway that stands still for longer can still deliver a try. One that a client has given up as `Unavailable` was never answered.
-- `Refused` spends no key, as its caller may send the same request again (BC-2). So a late try of a refused pause, resume, import or build can still do what it asked for.
+- `Refused` spends no key, as its caller may send the same request again (BY-2). So a late try of a refused pause, resume, import or build can still do what it asked for.
 - Clients of afa1f0ce are protected in batches. They send no key with the other calls.
 - Above two thirds of etcd's quota, a pause or a resume that changes nothing does without its key. Above five sixths so does a batch by label, and any call with nothing to do.
 - A late try of a call that has succeeded in a sandbox does nothing there, but resumes it if it is paused without a hold. Expected to fail: `test_a_late_try_ends_no_pause`.
-- BC-5, from the check of f41f8997: a call on one sandbox that fails spends no key, so only its generation stops a late try. One by id alone that was answered `SandboxLost` can land after the resume.
+- BY-5, from the check of f41f8997: a call on one sandbox that fails spends no key, so only its generation stops a late try. One by id alone that was answered `SandboxLost` can land after the resume.
   Noting such keys in the record would refuse `forkyard exec --key` after a resume, and was not tried. Expected to fail: `test_a_write_that_was_answered_as_lost_does_not_land_later`.
 
 **Tests.** `TestNoCallActsAfterItsAnswer` (test/bugs) goes through the API's calls, and fails for one that has no case. `internal/gateway/late_tries_test.go`, `test_no_call_of_a_trainer_harms_the_next_one`, and `test/model/calls.pml`.

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-6. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-6. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** A sandbox with open egress is connected to `model.example.org`. After `forkyard update --network model.example.org` that connection gets `ECONNRESET`, and its command is scored. With the address listed in place of the name, it goes on.
 

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-14. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-14. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** 31 sandboxes on a host have 50 connections each, a fifth of their limit. A further one opens 15. Seven are refused, and its command ends with no `Interrupted`. By reading, DNS queries are dropped and connections to ports refused alike.
 

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-8. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-8. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** A lookup of 0.8 s runs under `timeout 4`. A pause and a resume meanwhile give the exit code 124, with no `Interrupted`: the answer never comes, and glibc asks again only after 5 s.
 

@@ -1,6 +1,6 @@
 # E2B's port proxy cut a piece out of a request's body
 
-**Id.** GO-10. **Found** by the independent check of afa1f0ce.
+**Id.** CX-10. **Found** by the independent check of afa1f0ce.
 
 **How it showed.** A program that sent its headers early got 737,855 of 1,000,000 bytes, with a proper end.
 

@@ -1,6 +1,6 @@
 # A whiteout beneath what its layer has replaced acts on other files
 
-**Id.** GO-15. **Found** by the independent check of afa1f0ce.
+**Id.** CX-15. **Found** by the independent check of afa1f0ce.
 
 **How it showed.** `old -> new` and then `old/.wh.x` deletes `new/x`. `.wh.gone` and then `gone/.wh.x` brings `gone` back, empty. AUFS's `.wh..wh.plnk/` stays as files.
 

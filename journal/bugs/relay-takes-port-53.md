@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-7. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-7. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** With egress, binding TCP `0.0.0.0:53` gives `EADDRINUSE`. With the network closed it works, but `fork(network=True)` of that snapshot is `Incompatible`. `forkyard update --network open` of the paused sandbox succeeds, and its resume is then `Incompatible`.
 

@@ -23,10 +23,10 @@ A stop interrupts the leader last.
 **What failed.** The first fix also kept other threads traced during a release, and handed a signal that one of them took to the leader, with its `siginfo`. Every `kill` then reached the leader.
 An independent check of that fix found four new bugs, so it was removed:
 
-- BP-2: if the leader was in `fsync` or blocked the signal, it came after the tracer had gone, with no `siginfo`. A timer's handler crashed.
-- BP-1: a thread's own `SIGIO` or `SIGCHLD` was handed over too. The kernel does not say for whom a signal was.
-- BP-3: a traced thread is roused by signals that it ignores, so a write to a pipe returned short.
-- BP-6: frequent signals made every release last 250 ms.
+- BT-2: if the leader was in `fsync` or blocked the signal, it came after the tracer had gone, with no `siginfo`. A timer's handler crashed.
+- BT-1: a thread's own `SIGIO` or `SIGCHLD` was handed over too. The kernel does not say for whom a signal was.
+- BT-3: a traced thread is roused by signals that it ignores, so a write to a pipe returned short.
+- BT-6: frequent signals made every release last 250 ms.
 
 Letting all sleepers go before a running leader failed too. A signal roused one, the leader took it, and the sleeper's `epoll_wait` gave `EINTR`.
 

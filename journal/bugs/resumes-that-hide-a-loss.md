@@ -12,6 +12,6 @@
 
 **Cost.** A resume whose host dies after the claim now fails, where its repeat used to recover the sandbox in silence.
 
-**What failed.** Taking a save with files alone for a salvage missed a second crash (BC-4). The record now notes, among its keys, which generation's salvage was taken.
+**What failed.** Taking a save with files alone for a salvage missed a second crash (BY-4). The record now notes, among its keys, which generation's salvage was taken.
 
 **Tests.** `sdk/python/tests/bugs/test_repeats.py`.

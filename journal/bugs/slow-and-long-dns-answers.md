@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Ids.** GO-5. **Found by** the independent check of afa1f0ce.
+**Ids.** CX-5. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** With open egress, a resolver that takes 2.5 s for each query gives "Temporary failure in name resolution". With a list of names alone, a listed name whose answer is over 512 bytes (38 addresses) gives "Name or service not known". Neither is `Interrupted`.
 

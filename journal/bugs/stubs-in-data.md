@@ -1,6 +1,6 @@
 # Stubs were written into data that lies in the text
 
-**Ids.** RT-3, and BP-4 in its first fix. **Found by** the independent checks of afa1f0ce and of that fix.
+**Ids.** RT-3, and BT-4 in its first fix. **Found by** the independent checks of afa1f0ce and of that fix.
 
 **How it showed.** A program that carried another by `.incbin` wrote out a copy with 85 wrong bytes.
 
@@ -11,7 +11,7 @@ The mark is a spare bit of `Site.calls`, which older builds ignore. `Findings.ed
 
 **What was rejected.** Sparing all that the unwinding tables leave out would take the stubs from musl, Go and plain assembly. Following every function's symbol failed the test:
 gcc puts `register_tm_clones`, with its indirect jump, just before a file's own text.
-Following only direct calls took the stubs from a thread's function in C with no unwinding tables (BP-4). An address that unlisted code takes is now followed if what is there calls other code of the file.
+Following only direct calls took the stubs from a thread's function in C with no unwinding tables (BT-4). An address that unlisted code takes is now followed if what is there calls other code of the file.
 
 **What is left.** Bare machine code that is kept as data is still taken for code if no table lists the file's runtime, or if the code before it seems to run into it. Code that is both run and read shows its jumps.
 

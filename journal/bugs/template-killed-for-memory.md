@@ -1,6 +1,6 @@
 # An E2B template whose start command was killed for memory was published
 
-**Id.** GO-11. **Found** by the independent check of afa1f0ce.
+**Id.** CX-11. **Found** by the independent check of afa1f0ce.
 
 **How it showed.** The build succeeded, and its sandboxes had no server.
 

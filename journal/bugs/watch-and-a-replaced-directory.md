@@ -1,6 +1,6 @@
 # A recursive E2B watch dies when a directory becomes a file
 
-**Ids:** GO-19, which is open. **Found by** the independent check of afa1f0ce.
+**Ids:** CX-19, which is open. **Found by** the independent check of afa1f0ce.
 
 **How it showed.** The watch ended with "not a directory", and reported no later change.
 

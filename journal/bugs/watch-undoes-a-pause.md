@@ -1,6 +1,6 @@
 # An open E2B watch undid an acknowledged pause
 
-**Id.** GO-1. **Found** by the independent check of afa1f0ce.
+**Id.** CX-1. **Found** by the independent check of afa1f0ce.
 
 **How it showed.** Seconds after `pause()` the sandbox was live, and its timeout then destroyed it.
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestCloseDeliversWhatWriteHasAccepted(t *testing.T) {
-	if knownbug.Shows(t, "GO-17", `the program got \d+ bytes`) {
+	if knownbug.Shows(t, "CX-17", `the program got \d+ bytes`) {
 		return
 	}
 	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()

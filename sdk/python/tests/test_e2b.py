@@ -592,7 +592,7 @@ def test_a_job_does_not_wait_for_a_caller_that_has_disconnected(sandbox):
 
 
 async def test_a_watch_undoes_no_pause(labels):
-    """GO-1. With so many directories, a look is nearly always under way."""
+    """CX-1. With so many directories, a look is nearly always under way."""
     async with await AsyncSandbox.create(metadata=labels) as sandbox:
         await sandbox.commands.run("mkdir work; cd work; seq 2000 | xargs mkdir; head -c 50M /dev/urandom >data")
         events = asyncio.Queue()
@@ -607,7 +607,7 @@ async def test_a_watch_undoes_no_pause(labels):
 
 
 def test_a_program_that_answers_early_gets_the_whole_request(sandbox):
-    """GO-10."""
+    """CX-10."""
     server = "import socket; s = socket.create_server(('', 8000)); print(flush=True); c = s.accept()[0]\n"
     server += "got = c.recv(9999); c.sendall(b'HTTP/1.1 200 OK\\r\\n\\r\\n')\n"
     server += "while not got.endswith(b'!'): got += c.recv(9999) or b'!'\nprint(got.count(0))"
@@ -624,7 +624,7 @@ def test_a_program_that_answers_early_gets_the_whole_request(sandbox):
 
 
 def test_a_start_command_that_is_killed_for_memory_fails_the_build():
-    """GO-11."""
+    """CX-11."""
     start = 'exec flock /tmp/lock python3 -c \'open("/tmp/up", "w"); b"x" * (400 << 20)\''
     ready = "until [ -e /tmp/up ]; do sleep 0.05; done; flock /tmp/lock sleep 5"
     with pytest.raises(e2b.BuildException, match="memory limit"):

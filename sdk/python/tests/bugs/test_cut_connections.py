@@ -51,7 +51,7 @@ def test_a_connection_that_dies_with_its_gateway_is_not_scored(cluster):
         expect("after its gateway's death", verdict(box.command(command).wait), "excused")
 
 
-@pytest.mark.bug("GO-18", "port is not open")
+@pytest.mark.bug("CX-18", "port is not open")
 def test_a_request_that_a_drain_cuts_is_not_blamed_on_the_port(cluster):
     yard = cluster.start(hosts=2, memory="1GiB")
     made = e2b.Sandbox.create()

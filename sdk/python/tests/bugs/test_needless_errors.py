@@ -10,19 +10,19 @@ from .rig import expect
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("GO-16", "there is no sandbox or snapshot")
+@pytest.mark.bug("CX-16", "there is no sandbox or snapshot")
 def test_diff_works_for_a_fork_of_a_sandbox(cluster):
     child = cluster.cli("fork", cluster.start().create("base").id).stdout.strip()
     expect("diff", cluster.cli("diff", child).stderr, "")
 
 
-@pytest.mark.bug("GO-16", "--files: .*not found")
+@pytest.mark.bug("CX-16", "--files: .*not found")
 def test_files_takes_the_beginning_of_an_id(cluster):
     saved = cluster.start().create("base").snapshot()
     expect("--files", cluster.cli("create", "--files", "/opt=" + saved.id[:10]).stderr, "")
 
 
-@pytest.mark.bug("GO-19", "not a directory", sometimes=True)
+@pytest.mark.bug("CX-19", "not a directory", sometimes=True)
 async def test_a_watch_outlives_a_directory_that_becomes_a_file(cluster):
     cluster.start()
     box, ends = await e2b.AsyncSandbox.create(), []

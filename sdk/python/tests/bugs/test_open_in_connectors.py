@@ -22,7 +22,7 @@ from .test_registries import registry
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("GO-9", "exec_run gave")
+@pytest.mark.bug("CX-9", "exec_run gave")
 def test_under_tls_a_cut_exec_is_an_error(cluster):
     cluster.own_network("192.0.2.10")
     yard = cluster.start()
@@ -50,14 +50,14 @@ def test_under_tls_a_cut_exec_is_an_error(cluster):
         assert running.exception(60), f"exec_run gave {running.result()}"
 
 
-@pytest.mark.bug("GO-12", "the cluster has no image")
+@pytest.mark.bug("CX-12", "the cluster has no image")
 def test_a_snapshot_is_started_through_e2b_with_no_registry(cluster):
     with registry([429]) as (address, _):
         cluster.start("--registry-mirror", f"docker.io={address}", "--allow-registry", f"http://{address}")
         e2b.Sandbox.create(e2b.Sandbox.create().create_snapshot().snapshot_id)
 
 
-@pytest.mark.bug("GO-13", "the copy's modes and links")
+@pytest.mark.bug("CX-13", "the copy's modes and links")
 def test_cp_keeps_modes_and_hard_links(yard, tmp_path):
     box, copy = yard.create("base"), tmp_path / "copy"
     box.exec("mkdir -m 700 /t; mkdir -m 1777 /t/tmp; touch /t/a; ln /t/a /t/b")
@@ -74,7 +74,7 @@ def test_a_download_keeps_hard_links(yard, tmp_path):
     expect("the download's links", (tmp_path / "a").stat().st_nlink, 2)
 
 
-@pytest.mark.bug("GO-15", "in the link's target")
+@pytest.mark.bug("CX-15", "in the link's target")
 def test_a_whiteout_follows_no_link_of_its_own_layer(yard, tmp_path):
     lower = layer({"name": "old/x"}, {"name": "new/x"})
     upper = layer({"name": "old", "type": tarfile.SYMTYPE, "linkname": "new"}, {"name": "old/.wh.x"})

@@ -221,7 +221,7 @@ def test_a_worker_may_be_forked_while_another_thread_begins_a_call(crash, monkey
 
 
 @pytest.mark.known
-@pytest.mark.bug("BC-5", "b'late' == b'confirmed'")
+@pytest.mark.bug("BY-5", "b'late' == b'confirmed'")
 async def test_a_write_that_was_answered_as_lost_does_not_land_later(box, others, crash):
     late = {"target": others._target(), "path": "/f", "data": "bGF0ZQ=="}
     crash(box)

@@ -62,7 +62,7 @@ def test_roots_write_keeps_the_setuid_bit(yard):
         expect("after a write", verdict(box.exec, "echo >>/f; stat -c %a /f"), "4644")
 
 
-@pytest.mark.bug("BP-5", "after a fork: False")
+@pytest.mark.bug("BT-5", "after a fork: False")
 def test_a_listing_gives_its_own_directory_the_number_that_stat_does(yard):
     program = """os.makedirs("/d/e"); midway()
 libc.opendir.restype, libc.readdir.restype = ctypes.c_void_p, ctypes.POINTER(ctypes.c_ulong)
