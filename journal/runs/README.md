@@ -26,3 +26,4 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [What broke each promise at 20b9ba7](promises-at-20b9ba7.md)
 - [The soak, and what a second review found](soak-and-review.md)
 - [A million sandboxes on three etcd members](three-members.md)
+- [The fixes since afa1f0ce, under the main job](cost-of-0.2.0.md)
