@@ -136,7 +136,7 @@ func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	path, handler := apiconnect.NewYardHandler(g.yard(), options)
 	mux.Handle(path, g.guard(handler))
 	path, handler = apiconnect.NewGuestHandler(guest{g}, options)
-	mux.Handle(path, g.guard(handler))
+	mux.Handle(path, g.guard(wire.ChargeBodies(handler)))
 	mux.Handle("GET /dial/{sandbox}/{port}", g.guard(http.HandlerFunc(g.serveDial)))
 	mux.Handle("GET /reach/{sandbox}", g.guard(http.HandlerFunc(g.serveReach)))
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))

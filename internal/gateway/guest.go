@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/wire"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -48,7 +49,10 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		}
 	}
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
-	f.onStarted = func(*api.Started) { req.Stdin = nil } // no retry needs it
+	f.onStarted = func(*api.Started) {
+		req.Stdin = nil // no retry needs it
+		wire.ReleaseBody(ctx)
+	}
 	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Exec(ctx, req) })
 }
 

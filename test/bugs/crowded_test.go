@@ -85,3 +85,18 @@ func TestAHostLeavesRoomForItsMachinesOtherUsers(t *testing.T) {
 		sh(t, box, "test -e /done")
 	}
 }
+
+// LD-6
+func TestWritesThatWaitDoNotPileUpInTheGateway(t *testing.T) {
+	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB", "--host-cache", "256MiB"), t.Context()
+	box, data := must(c.Create(ctx, "base"))(t), make([]byte, 8<<20)
+	var writes errgroup.Group
+	for range 160 {
+		writes.Go(func() error { return box.Write(ctx, "/new", data) })
+	}
+	check(t, writes.Wait())
+	if peak := peakMiB(t, c.PID("gateway")); peak > 2048 {
+		t.Errorf("for 1,280 MiB of writes the gateway took %d", peak)
+	}
+	t.Log(peakMiB(t, c.PID("gateway")))
+}
