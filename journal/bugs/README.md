@@ -11,6 +11,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Calls that the host answers could be interrupted](answered-calls.md)
 - [Any reply with the status 200 counted as a stored pack](any-200-is-stored.md)
 - [An archive killed its host, or held it](archive-exhausts-host.md)
+- [Slow readers of one sandbox's archive hold up others' listings](archive-readers-hold-up-listings.md)
 - [Our Harbor provider loses the times of artifacts](artifacts-lose-their-times.md)
 - [A background job lost time, and nobody was told](background-time.md)
 - [A full loopback connection's backlog crosses to the receiver at a restore](backlog-crosses-at-a-restore.md)
@@ -146,6 +147,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [`forward` cuts an upload that waits for its server](forward-cuts-a-waiting-upload.md)
 - [A forwarded connection tries only one gateway](forward-tries-one-gateway.md)
 - [Lazily freed memory still counted](freed-memory-counts.md)
+- [A neighbour's lazily freed memory shrinks a host](freed-memory-shrinks-a-host.md)
 - [A short freeze started `epoll_wait`'s timeout afresh](freeze-restarts-timeouts.md)
 - [Sandboxes that cannot be captured freeze their host](frozen-host.md)
 - [`fsck` believes a second janitor that has the wrong store](fsck-believes-a-wrong-store.md)

@@ -23,5 +23,7 @@ A host of an earlier release is not protected, nor is one on a live replica that
 **Test.** `TestAHostOnAnEarlierCopyOfTheStoreTakesNoWork` and `TestOnlyAJanitorChoosesANewClustersStore` in [right_store_test.go](../../test/bugs/right_store_test.go) failed without the fix.
 [store_proof_test.go](../../internal/ledger/store_proof_test.go) has the races.
 
+**Open (BS-3).** A host that has never been refused still makes its own mark while no janitor runs, and so can take the cluster to an up-to-date copy. No marked test shows that.
+
 **Open (BS-4).** That check also had a host acknowledge a snapshot into a one-way replica that was 20 ms behind. The proof shows that the host reads the janitor's writes, and not that the janitor reads the host's.
 A host that first starts on a replica that has caught up, while no janitor of this release runs, also takes the cluster there. No fix has been tried. `TestAQuickReplicaIsNotTheStore` is marked as expected to fail.
