@@ -14,7 +14,7 @@ Each check was by a model that had not written the code. All ran on one busy mac
 | BH | Those of hosts (7b4c637b) | 2 | Rule 5, in 12 ways of stopping a host's processes |
 
 **Nobody has tried to break** the fixes of backups, drills, lives, lost replies and health; of LD-1, LD-3, HS-3, HS-6 and GD-16; of keyed input and salvages; of Docker's images, logs and main process, and of E2B;
-of RT-1, PS-2, PS-4 and SD-20; nor the mends of the finds above. Only the new models of `make model` were run, and `make faults-slow` was not.
+of RT-1, PS-2, PS-4 and SD-20; nor the mends of the finds above. On 902c4bb, `make model` passed its models and its simulation, and was cut short among the simulation's planted bugs. `make faults-slow` was not run.
 
 ## Tests that a check found less strict
 | Test | Change | State |
