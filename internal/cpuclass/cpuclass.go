@@ -44,6 +44,7 @@ var features = []struct {
 	{7, 0, 1, "mpx:14"},
 	{notCPUID, 0, 0, TimerIDs + ":0"},
 	{notCPUID, 0, 0, levelPrefix + "2:0"},
+	{notCPUID, 0, 0, levelPrefix + "3:0"},
 }
 
 // notCPUID is the leaf of features that the processor does not report.

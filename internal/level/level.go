@@ -15,7 +15,9 @@ const (
 	One Level = 1
 	// Two has sandbox state 2 and process state 6.
 	Two Level = 2
+	// Three has sandbox state 3, and more fields in records.
+	Three Level = 3
 
 	// Top is the highest that this build knows. A new cluster starts there.
-	Top = Two
+	Top = Three
 )

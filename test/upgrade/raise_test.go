@@ -235,6 +235,7 @@ func TestTheReleaseCannotRunANewCluster(t *testing.T) {
 	raise(t, c) // which has nothing to do
 	for _, role := range []string{"gateway", "host", "janitor"} {
 		join(t, c, role, "old").awaitWords(barred)
+		joinAs(t, c, secondRelease, role, "older").awaitWords(ledger.ErrTooOld.Error())
 	}
 	expectCount(t, startCounter(t, c.Client, ""), 1)
 }

@@ -78,6 +78,10 @@ func roleAddress(t testing.TB) string {
 
 // join starts a role of the release, and does not wait for it.
 func join(t *testing.T, c *clustertest.Cluster, role, name string) *oldRole {
+	return joinAs(t, c, release, role, name)
+}
+
+func joinAs(t *testing.T, c *clustertest.Cluster, commit, role, name string) *oldRole {
 	dir := t.TempDir()
 	r := &oldRole{t: t, log: filepath.Join(dir, "log"), address: roleAddress(t), ended: make(chan struct{})}
 	args := []string{role, "--keys", filepath.Join(c.Dir, "keys"), "--etcd", etcdOf(t, c), "--listen", r.address}
@@ -90,7 +94,7 @@ func join(t *testing.T, c *clustertest.Cluster, role, name string) *oldRole {
 	log, err := os.Create(r.log)
 	check(t, err)
 	defer log.Close()
-	r.cmd = exec.Command(buildOf(t, release), args...)
+	r.cmd = exec.Command(buildOf(t, commit), args...)
 	end := syscall.SIGKILL
 	if role == "host" {
 		end = syscall.SIGQUIT // it then kills its sandboxes and cleans up, without waiting for etcd
