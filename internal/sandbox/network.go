@@ -30,6 +30,8 @@ func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err err
 			return api.Errorf(api.NotFound, "nothing listens on port %d of the sandbox", port)
 		} else if errors.Is(err, egress.ErrTooManyConnections) {
 			return api.Errorf(api.LimitExceeded, "%v", err)
+		} else if errors.Is(err, egress.ErrHostIsShort) {
+			return api.Errorf(api.Refused, "%v", err)
 		}
 		return err
 	})
@@ -65,8 +67,9 @@ func (s *Sandbox) setNetwork(r *run, network *api.Network) error {
 		return err
 	}
 	return r.jail.Network().SetPolicy(egress.Policy{
-		Allow: ranges, Names: names,
-		Deny: r.rt.denies, Withheld: s.withholdsEgress, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
+		Allow: ranges, Names: names, Known: &s.knownNames,
+		OnShortage: func() { s.commands.Harm("its host refused a connection, as its sandboxes together have too many") },
+		Deny:       r.rt.denies, Withheld: s.withholdsEgress, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
 	})
 }
 

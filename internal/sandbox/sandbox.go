@@ -15,6 +15,7 @@ import (
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
@@ -43,7 +44,9 @@ type Sandbox struct {
 	inheritedMemory int64
 	// leftImage is when it or an ancestor was started from an image.
 	leftImage time.Time
-	fromImage bool // see Options
+	// knownNames outlives each jail, as programs keep addresses.
+	knownNames egress.KnownNames
+	fromImage  bool // see Options
 
 	Disks     Disks
 	Resources Resources

@@ -143,6 +143,7 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 		s.limits.Processes = levelOneProcesses
 	}
 	s.fromImage, s.leftImage = opts.FromImage, leaveImage(state, opts.FromImage)
+	s.loadKnownNames(state.KnownNames)
 	for _, blob := range manifest.Memory {
 		s.inheritedMemory += blob.DataBytes()
 	}

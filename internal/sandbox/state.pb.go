@@ -45,8 +45,10 @@ type State struct {
 	// When it or an ancestor was started from an image. What has changed since is not the image's own. A build may drop this.
 	LeftImageUnixNs int64                  `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
 	Requests        []*service.OpenRequest `protobuf:"bytes,140,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What its processes have looked up, the oldest first. From level 3.
+	KnownNames    []*KnownName `protobuf:"bytes,150,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -170,6 +172,65 @@ func (x *State) GetRequests() []*service.OpenRequest {
 	return nil
 }
 
+func (x *State) GetKnownNames() []*KnownName {
+	if x != nil {
+		return x.KnownNames
+	}
+	return nil
+}
+
+type KnownName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       []byte                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownName) Reset() {
+	*x = KnownName{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownName) ProtoMessage() {}
+
+func (x *KnownName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownName.ProtoReflect.Descriptor instead.
+func (*KnownName) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KnownName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *KnownName) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
 // Agenda is what the captured processes were about to do.
 type Agenda struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +247,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +259,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +272,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Agenda) GetDueNs() int64 {
@@ -254,7 +315,7 @@ type DiskRoom struct {
 
 func (x *DiskRoom) Reset() {
 	*x = DiskRoom{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +327,7 @@ func (x *DiskRoom) String() string {
 func (*DiskRoom) ProtoMessage() {}
 
 func (x *DiskRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +340,7 @@ func (x *DiskRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRoom.ProtoReflect.Descriptor instead.
 func (*DiskRoom) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskRoom) GetOwn() int64 {
@@ -317,7 +378,7 @@ type DiskGrowth struct {
 
 func (x *DiskGrowth) Reset() {
 	*x = DiskGrowth{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +390,7 @@ func (x *DiskGrowth) String() string {
 func (*DiskGrowth) ProtoMessage() {}
 
 func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +403,7 @@ func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskGrowth.ProtoReflect.Descriptor instead.
 func (*DiskGrowth) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskGrowth) GetLimit() int64 {
@@ -370,7 +431,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\x94\x04\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xd3\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -385,7 +446,12 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12$\n" +
 	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\x12+\n" +
 	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\x12:\n" +
-	"\brequests\x18\x8c\x01 \x03(\v2\x1d.forkyard.sandbox.OpenRequestR\brequests\"\xf6\x01\n" +
+	"\brequests\x18\x8c\x01 \x03(\v2\x1d.forkyard.sandbox.OpenRequestR\brequests\x12=\n" +
+	"\vknown_names\x18\x96\x01 \x03(\v2\x1b.forkyard.sandbox.KnownNameR\n" +
+	"knownNames\"9\n" +
+	"\tKnownName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\fR\aaddress\"\xf6\x01\n" +
 	"\x06Agenda\x12\x15\n" +
 	"\x06due_ns\x18\x01 \x01(\x03R\x05dueNs\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\rR\bsessions\x12R\n" +
@@ -417,28 +483,30 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_sandbox_state_proto_goTypes = []any{
 	(*State)(nil),                // 0: forkyard.sandbox.State
-	(*Agenda)(nil),               // 1: forkyard.sandbox.Agenda
-	(*DiskRoom)(nil),             // 2: forkyard.sandbox.DiskRoom
-	(*DiskGrowth)(nil),           // 3: forkyard.sandbox.DiskGrowth
-	nil,                          // 4: forkyard.sandbox.Agenda.WallDeadlinesEntry
-	(*command.CommandTable)(nil), // 5: forkyard.sandbox.CommandTable
-	(*service.OpenRequest)(nil),  // 6: forkyard.sandbox.OpenRequest
+	(*KnownName)(nil),            // 1: forkyard.sandbox.KnownName
+	(*Agenda)(nil),               // 2: forkyard.sandbox.Agenda
+	(*DiskRoom)(nil),             // 3: forkyard.sandbox.DiskRoom
+	(*DiskGrowth)(nil),           // 4: forkyard.sandbox.DiskGrowth
+	nil,                          // 5: forkyard.sandbox.Agenda.WallDeadlinesEntry
+	(*command.CommandTable)(nil), // 6: forkyard.sandbox.CommandTable
+	(*service.OpenRequest)(nil),  // 7: forkyard.sandbox.OpenRequest
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	5, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
-	3, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
-	1, // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
-	2, // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
-	6, // 4: forkyard.sandbox.State.requests:type_name -> forkyard.sandbox.OpenRequest
-	4, // 5: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	4, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
+	2, // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
+	3, // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
+	7, // 4: forkyard.sandbox.State.requests:type_name -> forkyard.sandbox.OpenRequest
+	1, // 5: forkyard.sandbox.State.known_names:type_name -> forkyard.sandbox.KnownName
+	5, // 6: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -452,7 +520,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,6 @@
 # An allowed name's address is refused after a park, a pause or a fork
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** CX-2. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The addresses that names were seen to have are only in the relay's memory (`knownNames`, `internal/sandbox/egress/names.go`). `refreshNames` skips wildcards, and otherwise counts on the same answer again. By reading, `learn` also drops the whole table at 4,096 addresses.
 
-**Likely cure,** not tried. Save the table with the sandbox's state, which takes a new level, and judge it by the policy of the sandbox that restores it. When it is full, drop only the oldest.
+**Fix.** The table belongs to the sandbox, and so outlives a park. From level 3 a save with processes has it, and the policy of whoever restores it judges it. When it is full, only the oldest go.
 
 **Test.** `test_an_allowed_names_address_is_allowed_after_a_pause`, in `sdk/python/tests/bugs/test_egress.py`. It has the wildcard and the pause.
+
+**Cost.** Up to 1 MiB in a save. Below level 3 a pause or a fork still forgets it.

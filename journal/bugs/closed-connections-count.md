@@ -1,6 +1,6 @@
 # A closed connection counts for as long as its server leaves it open
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** CX-4. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `join` (`internal/sandbox/egress/relay.go`) takes a close for a half-close, and waits for the server without limit.
 
-**Likely cure,** not tried. After the sandbox's EOF, find out whether a program still has the socket (`sock_diag` gives an orphan the inode 0). If none has, deliver what was sent and stop counting it. A time limit, like the inbound path's `halfClosedFor` (`internal/host/dial.go`), would cut a program that has half-closed and waits, and would not help the 257th.
+**Fix.** Once the server has acknowledged the sandbox's FIN, the relay asks `sock_diag` whether a program still has the socket. If none has, it closes its own and stops counting.
 
 **Test.** `test_a_closed_connection_does_not_count`, in `sdk/python/tests/bugs/test_egress.py`.
+
+**Cost.** A half-closed connection is looked at up to once a second.

@@ -1,6 +1,6 @@
 # Egress drops a server's early answer to an upload
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** CX-3. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** In `join` (`internal/sandbox/egress/relay.go`) a failed write in one direction resets both sockets, so what the other has received and not passed on is lost. By reading, the clean end comes when the write has used up the socket's error: the read then sees EOF and calls `CloseWrite`, so a cut answer can look whole.
 
-**Likely cure,** not tried. After a failed write, let the other direction deliver what it has, and only then reset. Never pass on an EOF from a socket whose write has failed. A fence must still reset at once.
+**Fix.** After a failed write the other way passes on what it has, for up to 10 s, and only then are both reset. A socket whose write met `ECONNRESET` gives no EOF. A fence still resets at once.
 
 **Test.** `test_a_servers_early_answer_to_an_upload_arrives`, in `sdk/python/tests/bugs/test_egress.py`.
+
+**Cost.** None is known.

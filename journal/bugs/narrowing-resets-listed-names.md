@@ -1,6 +1,6 @@
 # Narrowing open egress resets connections with a listed name
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** CX-6. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `SetPolicy` (`internal/sandbox/egress/relay.go`) judges flows by the names learnt so far, and `learn` notes none that the policy of the time did not list.
 
-**Likely cure,** not tried. Call `refreshNames` before any flow is cut, outside `relay.mu`. Wildcards and answers that vary need more: learn from every lookup, with the care of `questionAlone`, so that a sandbox cannot forge an answer.
+**Fix.** The relay learns from every lookup, unless the query has answers of its own, which a resolver might send back.
 
 **Test.** `test_narrowing_keeps_a_connection_with_a_listed_name`, in `sdk/python/tests/bugs/test_egress.py`.
+
+**Cost.** None is known.

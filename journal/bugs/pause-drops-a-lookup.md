@@ -1,6 +1,6 @@
 # A pause drops a lookup that is under way
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** CX-8. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A capture counts only `Outbound()`, which is joined TCP connections. Queries that `resolveUDP` (`internal/sandbox/egress/dns.go`) has taken are neither waited for, saved nor counted.
 
-**Likely cure,** not tried. Count them in `Outbound()`, so that a park waits and a pause or a fork is `Interrupted`. Waiting briefly for their answers first would make that rare.
+**Fix.** An unanswered lookup counts as an outbound connection, so a pause or a fork in its midst is `Interrupted`.
 
 **Test.** `test_a_pause_drops_no_lookup_in_silence`, in `sdk/python/tests/bugs/test_egress.py`.
+
+**Cost.** Such a rollout is not scored.

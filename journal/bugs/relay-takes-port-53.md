@@ -1,6 +1,6 @@
 # Egress takes port 53 from a sandbox
 
-**Status.** Open.
+**Status.** Fixed in part.
 
 **Ids.** CX-7. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `startRelay` (`internal/sandbox/egress/relay.go`) listens on 127.0.0.11:53 inside the sandbox. By reading, its port 1 is the same.
 
-**Likely cure,** not tried. Steer what is sent to 127.0.0.11:53 to a socket on another port, as connections are steered (`intercept.go`). Choose ports that the restored programs do not have.
+**Fix.** TCP's port 53 is steered to the relay's one listener. UDP's answers must come from port 53, so that socket stays. Rewriting their port was tried: the kernel refuses such a rule in a user namespace.
 
 **Test.** `test_a_sandbox_with_egress_can_listen_on_port_53`, in `sdk/python/tests/bugs/test_egress.py`.
+
+**Cost.** One more rule for each sandbox with egress.

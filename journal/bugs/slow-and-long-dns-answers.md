@@ -1,6 +1,6 @@
 # Names that resolve on the host fail in a sandbox
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** CX-5. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** glibc waits 5 s, but `dnsTimeout` (`internal/sandbox/egress/dns.go`) drops an answer after 2 s. The long answer is truncated, as the sandbox's `resolv.conf` has no `edns0`. glibc then turns to TCP, which `resolveTCP` resets unless any name may be looked up.
 
-**Likely cure,** not tried. Go on listening to one server while the next is asked, for as long as a program may wait. Read queries that come by TCP, put them through the checks of `lookUp`, and ask by TCP when an answer is truncated, in `refreshNames` too.
+**Fix.** The next server is still asked after 2 s, but each is heard for 10 s. Queries over TCP are read, and pass the checks of those over UDP, so their own path is gone. `TestNarrowingToNamesEndsLookupsOverTCP` now shows that no unlisted name leaves on a connection from before a narrowing.
 
 **Test.** `test_a_name_resolves_as_on_the_host`, in `sdk/python/tests/bugs/test_egress.py`.
+
+**Cost.** A query that is never answered counts as a connection for 10 s. A zone transfer gets only its first message.

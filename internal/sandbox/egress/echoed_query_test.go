@@ -27,15 +27,17 @@ func askWithAnAnswer(t *testing.T, server netip.AddrPort) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			policy := &Policy{Names: []string{"allowed.test"}, Resolvers: []netip.AddrPort{server}}
+			policy := &Policy{Names: []string{"allowed.test"}, Resolvers: []netip.AddrPort{server}, Known: new(KnownNames)}
 			r := &relay{life: t.Context(), network: NewNetwork(t.Context(), Config{Fenced: func() bool { return false }, Host: &Host{}})}
 			r.policy.Store(policy)
 			query, err := (&dnsmessage.Message{Questions: []dnsmessage.Question{question}, Answers: answers}).Pack()
 			if err != nil {
 				t.Fatal(err)
 			}
-			t.Logf("the reply has %d bytes", len(r.lookUp(query)))
-			if policy.permits(destination{AddrPort: netip.AddrPortFrom(chosen, 443), names: r.known.of(chosen)}) {
+			t.Logf("the reply has %d bytes", len(r.lookUp(t.Context(), "udp", query)))
+			r.policy.Store(&Policy{Allow: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}, Resolvers: policy.Resolvers, Known: policy.Known})
+			r.lookUp(t.Context(), "udp", query) // under open egress, which is then narrowed
+			if policy.permits(destination{AddrPort: netip.AddrPortFrom(chosen, 443), names: policy.Known.of(chosen)}) {
 				t.Errorf("a network of only allowed.test now permits %v, which the sandbox chose", chosen)
 			}
 		})

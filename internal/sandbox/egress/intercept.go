@@ -104,15 +104,36 @@ func addRules(queue expr.Any) error {
 	), forProtocol(unix.IPPROTO_ICMP,
 		&expr.Verdict{Kind: expr.VerdictDrop},
 	))
+	steerPort(conn, relayTable, dnsPort, relayAddr)
 	return conn.Flush()
 }
 
-// stopIntercepting leaves the rules, which match nothing without the routes.
+// steerPort gives the connections for one of the jail's own addresses to a transparent listener on another port.
+// Listening on that port itself would keep programs from listening on all addresses.
+func steerPort(conn *nftables.Conn, table *nftables.Table, port uint16, listener netip.AddrPort) {
+	chain := conn.AddChain(&nftables.Chain{
+		Name: "port", Table: table, Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityFilter,
+	})
+	conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4, DestRegister: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: listener.Addr().AsSlice()},
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
+		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: be.AppendUint16(nil, port)},
+		&expr.Immediate{Register: 1, Data: listener.Addr().AsSlice()},
+		&expr.Immediate{Register: 2, Data: be.AppendUint16(nil, listener.Port())},
+		&expr.TProxy{Family: unix.NFPROTO_IPV4, TableFamily: unix.NFPROTO_IPV4, RegAddr: 1, RegPort: 2},
+	}})
+}
+
 func stopIntercepting() (err error) {
 	for _, route := range relayRoutes() {
 		err = errors.Join(err, netlink.RouteDel(route))
 	}
-	return err
+	conn := &nftables.Conn{}
+	conn.FlushTable(relayTable)
+	return errors.Join(err, conn.Flush())
 }
 
 // A fate is what becomes of a held SYN.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"golang.org/x/net/dns/dnsmessage"
 )
@@ -16,60 +17,75 @@ import (
 // TLS or HTTP, so any other site that shares such an address can be reached too.
 
 const (
-	// maxKnownAddresses and maxNamesPerAddress bound what a jail can make the daemon remember.
-	maxKnownAddresses  = 4096
-	maxNamesPerAddress = 4
+	// maxKnownNames bounds what a jail can make the daemon remember.
+	maxKnownNames = 4096
 	// refreshInterval is how often a jail can make the daemon look up all of its allowed names.
 	refreshInterval = 10 * time.Second
 )
 
-// knownNames has the allowed names that each address has been seen to have.
-type knownNames struct {
-	mu    sync.Mutex
-	names map[netip.Addr][]string
-
-	// refreshing is held during a refresh, and guards the rest.
-	refreshing   sync.Mutex
-	refreshed    time.Time
-	refreshedFor *Policy
+// A KnownName is one address that the resolver has given for a name.
+type KnownName struct {
+	Name string
+	Addr netip.Addr
 }
 
-func (k *knownNames) of(addr netip.Addr) []string {
+// KnownNames has the latest of those that a sandbox's programs may have kept. The zero value is ready for use.
+type KnownNames struct {
+	mu   sync.Mutex
+	list []KnownName // the oldest first
+}
+
+// All returns them, the oldest first.
+func (k *KnownNames) All() []KnownName {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.names[addr]
+	return slices.Clone(k.list)
 }
 
-// learn notes the addresses in a resolver's answer, if it is for a name that the policy allows.
-func (k *knownNames) learn(policy *Policy, answer []byte) {
-	var message dnsmessage.Message
-	if len(policy.Names) == 0 || message.Unpack(answer) != nil || !message.Response || message.RCode != dnsmessage.RCodeSuccess {
-		return
-	}
-	name := nameIn(&message)
-	if !policy.allowsName(name) {
-		return
+// Add makes these the latest.
+func (k *KnownNames) Add(latest []KnownName) {
+	again := map[KnownName]bool{}
+	for _, known := range latest {
+		again[known] = true
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.names == nil || len(k.names) >= maxKnownAddresses {
-		k.names = map[netip.Addr][]string{}
-	}
-	for _, record := range message.Answers {
-		a, ok := record.Body.(*dnsmessage.AResource)
-		if !ok {
-			continue
-		}
-		addr := netip.AddrFrom4(a.A)
-		if old := k.names[addr]; !slices.Contains(old, name) {
-			k.names[addr] = append([]string{name}, old[:min(len(old), maxNamesPerAddress-1)]...)
-		}
-	}
+	k.list = append(slices.DeleteFunc(k.list, func(old KnownName) bool { return again[old] }), latest...)
+	k.list = slices.Delete(k.list, 0, max(0, len(k.list)-maxKnownNames))
 }
 
-// nameIn returns the name that a message asks about, or "" unless there is exactly one.
+func (k *KnownNames) of(addr netip.Addr) (names []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, known := range k.list {
+		if known.Addr == addr {
+			names = append(names, known.Name)
+		}
+	}
+	return names
+}
+
+// learn notes the addresses in a resolver's answer, for any name: a later policy may list it. A resolver may send back
+// what it was sent, so a query that has answers of its own teaches nothing.
+func (k *KnownNames) learn(query, answer []byte) {
+	var asked, told dnsmessage.Message
+	if asked.Unpack(query) != nil || asked.OpCode != 0 || len(asked.Answers) > 0 ||
+		told.Unpack(answer) != nil || !told.Response || told.RCode != dnsmessage.RCodeSuccess {
+		return
+	}
+	var latest []KnownName
+	name := nameIn(&told)
+	for _, record := range told.Answers {
+		if a, ok := record.Body.(*dnsmessage.AResource); ok && name != "" {
+			latest = append(latest, KnownName{name, netip.AddrFrom4(a.A)})
+		}
+	}
+	k.Add(latest)
+}
+
+// nameIn returns the name that a message asks about, or "" unless there is exactly one, in ASCII.
 func nameIn(message *dnsmessage.Message) string {
-	if len(message.Questions) != 1 {
+	if len(message.Questions) != 1 || strings.ContainsFunc(message.Questions[0].Name.String(), func(c rune) bool { return c > unicode.MaxASCII }) {
 		return ""
 	}
 	return strings.ToLower(strings.TrimSuffix(message.Questions[0].Name.String(), "."))
@@ -94,30 +110,23 @@ func questionAlone(policy *Policy, query []byte) (_ []byte, isListed bool) {
 	return packed, err == nil
 }
 
-// refuseLookup returns the answer to a query that the policy forbids, which is that the name does not exist.
-func refuseLookup(policy *Policy, query []byte) (answer []byte, refused bool) {
-	if policy.allowsAnyLookup() {
-		return nil, false
-	}
+// noSuchName is the answer to a query that the policy forbids.
+func noSuchName(query []byte) (answer []byte) {
 	var message dnsmessage.Message
-	if _, isListed := questionAlone(policy, query); isListed {
-		return nil, false
-	}
 	_ = message.Unpack(query)         // as much of it as can be read is sent back
 	answer, _ = (&dnsmessage.Message{ // a query that cannot be packed again gets an empty datagram
 		Header:    dnsmessage.Header{ID: message.ID, Response: true, RecursionAvailable: true, RCode: dnsmessage.RCodeNameError},
 		Questions: message.Questions,
 	}).Pack()
-	return answer, true
+	return answer
 }
 
 // refreshNames looks up the allowed names, other than wildcards. It is for a program that has an address
-// from before a fork or a pause, when another relay saw the answer.
+// from a file, or from a save below level 3.
 func (r *relay) refreshNames(ctx context.Context, policy *Policy) {
-	k := &r.known
-	k.refreshing.Lock()
-	defer k.refreshing.Unlock()
-	if k.refreshedFor == policy && time.Since(k.refreshed) < refreshInterval {
+	r.refreshing.Lock()
+	defer r.refreshing.Unlock()
+	if r.refreshedFor == policy && time.Since(r.refreshed) < refreshInterval {
 		return
 	}
 	// Each lookup takes a descriptor that no limit counts, so they go one at a time.
@@ -132,9 +141,12 @@ func (r *relay) refreshNames(ctx context.Context, policy *Policy) {
 			Header:    dnsmessage.Header{ID: be.Uint16(id[:]), RecursionDesired: true},
 			Questions: []dnsmessage.Question{{Name: name, Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}},
 		}).Pack()
-		if err == nil {
-			r.lookUp(query)
+		if err != nil {
+			continue
+		}
+		if header, err := new(dnsmessage.Parser).Start(r.lookUp(r.life, "udp", query)); err == nil && header.Truncated {
+			r.lookUp(r.life, "tcp", query)
 		}
 	}
-	k.refreshed, k.refreshedFor = time.Now(), policy
+	r.refreshed, r.refreshedFor = time.Now(), policy
 }

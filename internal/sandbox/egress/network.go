@@ -12,7 +12,7 @@
 // So connect succeeds only if it would have without a relay. DNS is served at
 // Resolver. Other UDP, ICMP and IPv6 do not get out.
 //
-// Lock order: knownNames.refreshing, then relay.mu, then knownNames.mu or Host.mu.
+// Lock order: relay.refreshing, then relay.mu, then KnownNames.mu or Host.mu.
 package egress
 
 import (
@@ -37,8 +37,12 @@ const (
 	dialTimeout    = 10 * time.Second
 )
 
-// ErrTooManyConnections means that a jail, or all together, may have no more with the outside.
-var ErrTooManyConnections = errors.New("too many connections with the outside")
+var (
+	// ErrTooManyConnections means that a jail has reached its own limit.
+	ErrTooManyConnections = errors.New("too many connections with the outside")
+	// ErrHostIsShort means that it has not, but its host has.
+	ErrHostIsShort = errors.New("the host's sandboxes together have too many connections with the outside")
+)
 
 // A Host has the connections of all its jails. The zero value is ready for use.
 type Host struct {
@@ -102,7 +106,7 @@ func NewNetwork(life context.Context, config Config) *Network {
 // Connections counts the jail's connections with the outside, DNS queries included.
 func (n *Network) Connections() int { return int(n.connections.Load()) }
 
-// Outbound counts the established connections that the jail's programs have made.
+// Outbound counts the established connections that the jail's programs have made, and their unanswered lookups.
 func (n *Network) Outbound() int { return int(n.joined.Load()) }
 
 // OnFenceReset has tell called before one of those is reset for a fence. It must not wait.
@@ -121,9 +125,13 @@ func (n *Network) countConnection() (func(), error) {
 		n.connections.Add(-1)
 		n.config.Host.used.Add(-1)
 	})
-	if own > maxJailConnections || all > maxHostConnections || own > fewConnections && all > maxHostConnections*3/4 {
+	if own > maxJailConnections {
 		uncount()
 		return nil, ErrTooManyConnections
+	}
+	if all > maxHostConnections || own > fewConnections && all > maxHostConnections*3/4 {
+		uncount()
+		return nil, ErrHostIsShort
 	}
 	return uncount, nil
 }

@@ -27,11 +27,15 @@ type Policy struct {
 	Allow []netip.Prefix
 	// Names are host names in lower case. One that begins with "*." stands for all the names beneath it.
 	Names []string
+	// Known says which addresses those have, and learns from each lookup. It must be set if anything is allowed.
+	Known *KnownNames
 
 	// Deny, if set, is asked at each connection.
 	Deny func(netip.Addr) bool
 	// Withheld, if set, is asked about a connection that only Deny could have refused. It refuses it all the same.
 	Withheld func() bool
+	// OnShortage, if set, is called before a connection or a lookup is refused for ErrHostIsShort.
+	OnShortage func()
 	// Private are the private ranges that the operator allows.
 	Private []netip.Prefix
 	// Services are single ports that the operator allows, even on a machine of the cluster.

@@ -22,7 +22,8 @@ var (
 	// Resolver is where a jail with egress finds DNS.
 	Resolver = netip.MustParseAddr("127.0.0.11")
 
-	loopback = netip.MustParseAddr("127.0.0.1")
+	loopback     = netip.MustParseAddr("127.0.0.1")
+	resolverAddr = netip.AddrPortFrom(Resolver, dnsPort)
 	// relayAddr is on a port that no program is likely to want.
 	relayAddr = netip.AddrPortFrom(Resolver, 1)
 )
@@ -47,7 +48,6 @@ func (n *Network) SetPolicy(e Policy) (err error) {
 		r.policy.Store(&e)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.followLookups(&e)
 		for ends, f := range r.flows {
 			if !e.permits(r.describe(ends.to)) {
 				f.cut()
@@ -63,13 +63,14 @@ type relay struct {
 	life    context.Context
 	close   func()
 	queue   *synQueue
-	known   knownNames
+
+	// refreshing is held during refreshNames, and guards the next two.
+	refreshing   sync.Mutex
+	refreshed    time.Time
+	refreshedFor *Policy
 
 	mu    sync.Mutex
 	flows map[ends]*flow
-	// anyLookup lasts while the policy lets any name be looked up, and is otherwise nil.
-	anyLookup  context.Context
-	endLookups context.CancelFunc
 }
 
 type ends struct{ from, to netip.AddrPort }
@@ -85,11 +86,10 @@ func startRelay(n *Network, e *Policy) (*relay, error) {
 	life, cancel := context.WithCancel(n.life)
 	r := &relay{network: n, life: life, flows: map[ends]*flow{}}
 	r.policy.Store(e)
-	r.followLookups(e)
 	var (
-		sockets             []io.Closer
-		connections, dnsTCP net.Listener
-		dnsUDP              net.PacketConn
+		sockets     []io.Closer
+		connections net.Listener
+		dnsUDP      net.PacketConn
 	)
 	keep := func(socket io.Closer, err error) error {
 		if err == nil {
@@ -98,15 +98,13 @@ func startRelay(n *Network, e *Policy) (*relay, error) {
 		return err
 	}
 	err := n.config.Enter(func() error {
-		var errs [4]error
+		var errs [3]error
 		config := net.ListenConfig{KeepAlive: -1, Control: transparent}
 		config.SetMultipathTCP(false)
-		dns := netip.AddrPortFrom(Resolver, dnsPort).String()
 		connections, errs[0] = config.Listen(life, "tcp4", relayAddr.String())
-		dnsTCP, errs[1] = config.Listen(life, "tcp4", dns)
-		dnsUDP, errs[2] = config.ListenPacket(life, "udp4", dns)
-		r.queue, errs[3] = openQueue()
-		if err := errors.Join(keep(connections, errs[0]), keep(dnsTCP, errs[1]), keep(dnsUDP, errs[2]), keep(r.queue, errs[3])); err != nil {
+		dnsUDP, errs[1] = config.ListenPacket(life, "udp4", resolverAddr.String())
+		r.queue, errs[2] = openQueue()
+		if err := errors.Join(keep(connections, errs[0]), keep(dnsUDP, errs[1]), keep(r.queue, errs[2])); err != nil {
 			return err
 		}
 		return intercept()
@@ -123,8 +121,7 @@ func startRelay(n *Network, e *Policy) (*relay, error) {
 	}
 	context.AfterFunc(life, r.close)
 	r.start(func() { r.queue.serve(r.decide) })
-	r.start(func() { r.accept(connections, r.pair) })
-	r.start(func() { r.accept(dnsTCP, r.resolveTCP) })
+	r.start(func() { r.accept(connections) })
 	r.start(func() { r.resolveUDP(dnsUDP) })
 	return r, nil
 }
@@ -145,10 +142,10 @@ func transparent(_, _ string, raw syscall.RawConn) (err error) {
 	return errors.Join(closed, err)
 }
 
-func (r *relay) accept(l net.Listener, handle func(net.Conn)) {
+func (r *relay) accept(l net.Listener) {
 	for r.life.Err() == nil {
 		if conn, err := l.Accept(); err == nil {
-			handle(conn)
+			r.pair(conn)
 		} else if r.life.Err() == nil {
 			time.Sleep(fencePoll) // short of descriptors
 		}
@@ -167,7 +164,7 @@ func (r *relay) decide(e ends, answer func(fate)) {
 		}
 		return
 	}
-	uncount, err := r.network.countConnection()
+	uncount, err := r.countOutgoing()
 	if err != nil {
 		answer(refuse)
 		return
@@ -178,7 +175,7 @@ func (r *relay) decide(e ends, answer func(fate)) {
 	r.start(func() {
 		defer uncount()
 		defer cut()
-		reached := r.carry(ctx, f, e.to, answer)
+		reached := r.carry(ctx, f, e, answer)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.flows, e)
@@ -191,9 +188,18 @@ func (r *relay) decide(e ends, answer func(fate)) {
 	})
 }
 
+// countOutgoing is countConnection for a program, which cannot be told that a refusal is its host's fault.
+func (r *relay) countOutgoing() (func(), error) {
+	uncount, err := r.network.countConnection()
+	if tell := r.policy.Load().OnShortage; tell != nil && errors.Is(err, ErrHostIsShort) {
+		tell()
+	}
+	return uncount, err
+}
+
 // describe gathers what the policy needs to know of an address.
 func (r *relay) describe(to netip.AddrPort) destination {
-	return destination{AddrPort: to, names: r.known.of(to.Addr()), onThisMachine: onThisMachine(to.Addr())}
+	return destination{AddrPort: to, names: r.policy.Load().Known.of(to.Addr()), onThisMachine: onThisMachine(to.Addr())}
 }
 
 // onThisMachine counts an address that the host has no route to as its own.
@@ -215,11 +221,11 @@ func (r *relay) permits(ctx context.Context, to netip.AddrPort) bool {
 }
 
 // carry connects a flow and copies its bytes, or reports that it cannot connect.
-func (r *relay) carry(ctx context.Context, f *flow, to netip.AddrPort, answer func(fate)) bool {
-	if !r.permits(ctx, to) {
+func (r *relay) carry(ctx context.Context, f *flow, e ends, answer func(fate)) bool {
+	if !r.permits(ctx, e.to) {
 		return false
 	}
-	outer, err := r.dial(ctx, "tcp", to)
+	outer, err := r.dial(ctx, "tcp", e.to)
 	if err != nil {
 		return false
 	}
@@ -227,7 +233,7 @@ func (r *relay) carry(ctx context.Context, f *flow, to netip.AddrPort, answer fu
 	answer(steer)
 	select {
 	case inner := <-f.inner:
-		r.join(ctx, inner, outer)
+		r.join(ctx, e, &side{TCPConn: inner.(*net.TCPConn)}, &side{TCPConn: outer.(*net.TCPConn)})
 	case <-time.After(dialTimeout):
 		reset(outer)
 	case <-ctx.Done():
@@ -236,11 +242,15 @@ func (r *relay) carry(ctx context.Context, f *flow, to netip.AddrPort, answer fu
 	return true
 }
 
-// pair gives a connection from the jail to the flow that expects it.
+// pair gives a connection from the jail to the resolver, or to the flow that expects it.
 func (r *relay) pair(inner net.Conn) {
 	address := func(a net.Addr) netip.AddrPort {
 		p := a.(*net.TCPAddr).AddrPort()
 		return netip.AddrPortFrom(p.Addr().Unmap(), p.Port())
+	}
+	if address(inner.LocalAddr()) == resolverAddr {
+		r.resolveTCP(inner)
+		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -271,67 +281,4 @@ func (r *relay) awaitThaw(ctx context.Context) error {
 		time.Sleep(fencePoll)
 	}
 	return ctx.Err()
-}
-
-// join copies both ways until both have ended. If either breaks, both are reset.
-func (r *relay) join(ctx context.Context, inner, outer net.Conn) {
-	ctx, broken := context.WithCancel(ctx)
-	defer broken()
-	r.network.joined.Add(1)
-	defer r.network.joined.Add(-1)
-	defer r.network.config.Host.onReset(func() {
-		r.network.tellFenceReset()
-		broken()
-	})()
-	keep := context.AfterFunc(ctx, func() { reset(inner); reset(outer) })
-	var both sync.WaitGroup
-	for _, way := range [][2]net.Conn{{inner, outer}, {outer, inner}} {
-		both.Go(func() {
-			if r.copy(ctx, way[0], way[1]) != nil {
-				broken()
-			}
-		})
-	}
-	both.Wait()
-	awaitDelivery(ctx, outer.(*net.TCPConn))
-	if keep() {
-		_, _ = inner.Close(), outer.Close() // both have sent their last byte
-	}
-}
-
-// awaitDelivery returns once the peer has acknowledged all that was sent, or the connection has failed.
-// Closing earlier would discard the rest.
-func awaitDelivery(ctx context.Context, conn *net.TCPConn) {
-	raw, err := conn.SyscallConn()
-	for delay := time.Millisecond; err == nil && ctx.Err() == nil; delay = min(2*delay, fencePoll) {
-		closed := true
-		err = raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO)
-			closed = err != nil || info.State == unix.BPF_TCP_CLOSE
-		})
-		if closed {
-			return
-		}
-		time.Sleep(delay)
-	}
-}
-
-func (r *relay) copy(ctx context.Context, from, to net.Conn) error {
-	buf := make([]byte, 32<<10)
-	for {
-		n, err := from.Read(buf)
-		if r.network.config.Fenced() {
-			r.network.tellFenceReset()
-			return errFenced
-		}
-		if errors.Is(err, io.EOF) {
-			return to.(*net.TCPConn).CloseWrite()
-		}
-		if err == nil {
-			_, err = to.Write(buf[:n])
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -7,14 +7,13 @@ import (
 	"os"
 
 	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 )
 
 var (
 	// ServiceAddr is what the names of a sandbox's services stand for.
 	ServiceAddr = netip.MustParseAddr("127.0.0.12")
-	// A rule steers its port 80 to serviceListener. Listening on that port itself would keep programs from listening on all addresses.
+	// A rule steers its port 80 to serviceListener.
 	serviceListener = netip.AddrPortFrom(ServiceAddr, 2)
 	serviceTable    = &nftables.Table{Name: "services", Family: nftables.TableFamilyIPv4}
 )
@@ -44,20 +43,7 @@ func steerServices() error {
 	const httpPort = 80
 	conn := &nftables.Conn{}
 	conn.AddTable(serviceTable)
-	chain := conn.AddChain(&nftables.Chain{
-		Name: "steer", Table: serviceTable, Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityFilter,
-	})
-	conn.AddRule(&nftables.Rule{Table: serviceTable, Chain: chain, Exprs: []expr.Any{
-		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4, DestRegister: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: ServiceAddr.AsSlice()},
-		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
-		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: be.AppendUint16(nil, httpPort)},
-		&expr.Immediate{Register: 1, Data: ServiceAddr.AsSlice()},
-		&expr.Immediate{Register: 2, Data: be.AppendUint16(nil, serviceListener.Port())},
-		&expr.TProxy{Family: unix.NFPROTO_IPV4, TableFamily: unix.NFPROTO_IPV4, RegAddr: 1, RegPort: 2},
-	}})
+	steerPort(conn, serviceTable, httpPort, serviceListener)
 	return conn.Flush()
 }
 

@@ -164,5 +164,5 @@ func tryJail(ctx context.Context, group *cgroup.Group) (egressErr, err error) {
 		return nil, err
 	}
 	defer j.Close()
-	return j.Network().SetPolicy(egress.Policy{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}), nil
+	return j.Network().SetPolicy(egress.Policy{Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, Known: new(egress.KnownNames)}), nil
 }

@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 
 func policyFor(allow string) egress.Policy {
 	return egress.Policy{
+		Known:     new(egress.KnownNames),
 		Allow:     []netip.Prefix{netip.MustParsePrefix(allow)},
 		Deny:      func(a netip.Addr) bool { return a.String() == jailtest.PrivateAddr },
 		Resolvers: []netip.AddrPort{netip.MustParseAddrPort(jailtest.ServerAddr + ":53")},

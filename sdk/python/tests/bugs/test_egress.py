@@ -38,7 +38,6 @@ def echo(conn):
         conn.sendall(conn.recv(9))
 
 
-@pytest.mark.bug("CX-2", "after a pause: ECONNREFUSED")
 def test_an_allowed_names_address_is_allowed_after_a_pause(yard, outside):
     outside.resolve()
     outside.serve(echo)
@@ -55,7 +54,6 @@ print(error_of(lambda: socket.create_connection((address, 80)) and "connected"))
     expect("after a pause", finish(box, command), "connected")
 
 
-@pytest.mark.bug("CX-3", r"the answers: .*(ECONNRESET|b'')")
 def test_a_servers_early_answer_to_an_upload_arrives(yard, outside):
     outside.serve(lambda conn: (conn.recv(1000, socket.MSG_WAITALL), conn.sendall(b"413"), conn.close()))
     program = f"""
@@ -69,14 +67,12 @@ print(set(upload() for _ in range(300)))
     expect("the answers", run(yard.create("base", network=True), program), "{b'413'}")
 
 
-@pytest.mark.bug("CX-4", "made, one at a time: 256")
 def test_a_closed_connection_does_not_count(yard, outside):
     outside.serve(lambda conn: None)
     program = f"print(sum(socket.socket().connect_ex(({SERVER!r}, 80)) == 0 for _ in range(400)))"
     expect("made, one at a time", run(yard.create("base", network=True), program), "400")
 
 
-@pytest.mark.bug("CX-5", "the lookup: (Temporary failure|Name or service not known)")
 @pytest.mark.parametrize(("network", "seconds", "count"), [(True, 2.5, 1), ([NAME], 0, 38)], ids=["slow", "long"])
 def test_a_name_resolves_as_on_the_host(yard, outside, network, seconds, count):
     outside.resolve(lambda: time.sleep(seconds) or [f"198.51.100.{2 + i}" for i in range(count)])
@@ -84,7 +80,6 @@ def test_a_name_resolves_as_on_the_host(yard, outside, network, seconds, count):
     expect("the lookup", run(yard.create("base", network=network), LOOK_UP), str(count))
 
 
-@pytest.mark.bug("CX-6", "narrowed to its name: ECONNRESET")
 def test_narrowing_keeps_a_connection_with_a_listed_name(cluster, yard, outside):
     outside.resolve()
     outside.serve(echo)
@@ -104,7 +99,6 @@ print(error_of(lambda: s.send(b"hi") and s.recv(9).decode()))
     expect("narrowed to its name", narrowed_to(NAME), "hi")
 
 
-@pytest.mark.bug("CX-7", r"with egress: \('EADDRINUSE', .Incompatible")
 def test_a_sandbox_with_egress_can_listen_on_port_53(yard):
     bound = run(yard.create("base", network=True), "print(error_of(lambda: socket.create_server(('', 53)) and 'done'))")
     closed = yard.create("base")
@@ -113,7 +107,6 @@ def test_a_sandbox_with_egress_can_listen_on_port_53(yard):
     expect("a bind and a fork with egress", (bound, forked), ("done", "done"))
 
 
-@pytest.mark.bug("CX-8", r"across a pause: \[exit 124\]")
 def test_a_pause_drops_no_lookup_in_silence(yard, outside):
     asked, paused = threading.Event(), threading.Event()
 
@@ -134,7 +127,6 @@ def test_a_pause_drops_no_lookup_in_silence(yard, outside):
     expect("across a pause", verdict(command.wait), "1", "excused")
 
 
-@pytest.mark.bug("CX-14", "a bystander's 15 connections: 8")
 def test_a_hosts_shortage_of_connections_is_not_scored(yard, outside):
     outside.serve(lambda conn: None)
     program = f"""

@@ -1,0 +1,28 @@
+package sandbox
+
+import (
+	"net/netip"
+
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/sandbox/egress"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
+)
+
+func (s *Sandbox) saveKnownNames(image *process.Image) (saved []*KnownName) {
+	if s.level < level.Three || image.Needs == "" { // without needs it has no processes
+		return nil
+	}
+	for _, known := range s.knownNames.All() {
+		saved = append(saved, &KnownName{Name: known.Name, Address: known.Addr.AsSlice()})
+	}
+	return saved
+}
+
+func (s *Sandbox) loadKnownNames(saved []*KnownName) {
+	var all []egress.KnownName
+	for _, known := range saved {
+		addr, _ := netip.AddrFromSlice(known.Address) // a bad one matches nothing
+		all = append(all, egress.KnownName{Name: known.Name, Addr: addr})
+	}
+	s.knownNames.Add(all)
+}
