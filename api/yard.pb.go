@@ -243,7 +243,8 @@ const (
 	// Those that came with the sandbox's image are followed. Any other is replaced; but one on the way to a directory
 	// at `path`, or to the parent of a file there, makes the call INVALID.
 	WriteArchiveRequest_LINKS_UNSPECIFIED WriteArchiveRequest_Links = 0
-	WriteArchiveRequest_FOLLOW            WriteArchiveRequest_Links = 1
+	// No directory is replaced either.
+	WriteArchiveRequest_FOLLOW WriteArchiveRequest_Links = 1
 	// Those at and beneath `path` are replaced, and so is a directory that has a file's name.
 	WriteArchiveRequest_REPLACE WriteArchiveRequest_Links = 2
 )
@@ -6700,8 +6701,8 @@ func (x *WriteFileRequest) GetRawPath() []byte {
 	return nil
 }
 
-// WriteArchiveRequest replaces whatever has an entry's name, but for a directory, and makes parents as needed. Modes,
-// times of modification, hard links, ACLs, capabilities and the attributes under "user." are kept.
+// WriteArchiveRequest replaces whatever has an entry's name, but for a directory at `path` or one that is as in the image,
+// and makes parents as needed. Modes, times of modification, hard links, ACLs, capabilities and the attributes under "user." are kept.
 type WriteArchiveRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -6713,8 +6714,8 @@ type WriteArchiveRequest struct {
 	// Owner of what is created.
 	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	// Each entry has the owner that it names, and a directory that exists takes its entry's owner and mode.
-	// Off, as a client's ids mean nothing in a sandbox; such a directory then takes only a mode other than 0755. Turn it on for files
-	// that come from another sandbox. Nothing was measured. See journal/copies.md.
+	// Off, as a client's ids mean nothing in a sandbox; such a directory then takes only its mode, and 0755 takes nothing
+	// from one at `path` or like /tmp. Turn it on for files that come from another sandbox. Nothing was measured. See journal/copies.md.
 	KeepOwners    bool                      `protobuf:"varint,5,opt,name=keep_owners,json=keepOwners,proto3" json:"keep_owners,omitempty"`
 	Links         WriteArchiveRequest_Links `protobuf:"varint,6,opt,name=links,proto3,enum=forkyard.v1.WriteArchiveRequest_Links" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -50,7 +50,7 @@ func openLayout(dir string, stored Stored, done func()) (io.ReadCloser, *api.Spe
 
 // plainestImages returns an index's images for this platform, of the variant that asks least of a processor. There is at least one.
 func plainestImages(index v1.ImageIndex) ([]listedImage, error) {
-	found, err := listImages(index, 4)
+	found, err := listImages(index, 4, &indexWalk{seen: map[v1.Hash]bool{}})
 	if err != nil {
 		return nil, err
 	} else if len(found) == 0 {
@@ -84,8 +84,24 @@ type listedImage struct {
 
 func (l listedImage) variant() string { return cmp.Or(l.Platform, &platform).Variant }
 
+// One image has at most this many indexes, of this size together. Registries take none that is larger.
+const maxIndexes, maxIndexBytes = 256, 4 << 20
+
+// An indexWalk is what has been read of one image's indexes.
+type indexWalk struct {
+	seen  map[v1.Hash]bool
+	bytes int
+}
+
 // listImages returns the images for this platform, at most depth indexes down.
-func listImages(index v1.ImageIndex, depth int) (found []listedImage, _ error) {
+func listImages(index v1.ImageIndex, depth int, walk *indexWalk) (found []listedImage, _ error) {
+	text, err := index.RawManifest()
+	if err != nil {
+		return nil, err
+	}
+	if walk.bytes += len(text); walk.bytes > maxIndexBytes || len(walk.seen) >= maxIndexes {
+		return nil, api.Errorf(api.Invalid, "it has more than %d indexes, or %d MiB of them", maxIndexes, maxIndexBytes>>20)
+	}
 	manifest, err := index.IndexManifest()
 	if err != nil {
 		return nil, err
@@ -96,12 +112,13 @@ func listImages(index v1.ImageIndex, depth int) (found []listedImage, _ error) {
 		case entry.Annotations["io.containerd.manifest.subject"]+entry.Annotations["vnd.docker.reference.digest"] != "": // a statement about an image
 		case entry.MediaType.IsImage():
 			found = append(found, listedImage{entry, index})
-		case entry.MediaType.IsIndex() && depth > 0:
+		case entry.MediaType.IsIndex() && depth > 0 && !walk.seen[entry.Digest]:
+			walk.seen[entry.Digest] = true
 			child, err := index.ImageIndex(entry.Digest)
 			if err != nil {
 				return nil, err
 			}
-			more, err := listImages(child, depth-1)
+			more, err := listImages(child, depth-1, walk)
 			if err != nil {
 				return nil, err
 			}

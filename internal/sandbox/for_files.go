@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/forkyard/forkyard/internal/sandbox/command"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 )
 
@@ -32,6 +33,7 @@ func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, 
 		}
 		return s.commands.Once(ctx, key, func(*command.Run) error {
 			err := f(ctx, s.Disks.rootFS())
+			disk.AwaitChildren()
 			return cmp.Or(s.Disks.check(), err)
 		})
 	})

@@ -1,5 +1,3 @@
-//go:build known
-
 package sandbox
 
 import (
@@ -10,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // slowToLoad makes a program whose exec waits for a lease, as it would for a cold disk.
@@ -25,9 +22,6 @@ time.sleep(0.5)`
 
 // US-1. The script is large, so it is open for most of the time in which a new size of disk has the daemon start a child.
 func TestAScriptCanBeRunAsSoonAsItIsWritten(t *testing.T) {
-	if knownbug.Shows(t, "US-1", `text file busy`) {
-		return
-	}
 	y, dir := newYard(t), t.TempDir()
 	b := y.create(t, nil)
 	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))

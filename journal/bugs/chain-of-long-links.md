@@ -1,11 +1,11 @@
 # A chain of long links holds the daemon
 
-**Ids.** GD-12. Open. **Found by** the independent check of afa1f0ce.
+**Ids.** GD-12. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** A `read` through 39 links with targets of 4 KB took 40 s of the daemon's CPU, and a pause meanwhile was `Unavailable`.
 
 **Cause.** `resolve` (`files/links.go`) cleans its whole path for each of 80,000 parts, goes on past `PATH_MAX`, and heeds no context.
 
-**Why it stays.** No fix has been tried.
+**Fix.** It stops at `PATH_MAX`, and counts its steps against the bound that unpacking has.
 
-**Test.** Expected to fail, in `make known`: `test_a_chain_of_long_links_is_soon_refused` in `sdk/python/tests/bugs/test_steered_by_a_rollout.py`.
+**Test.** `test_a_chain_of_long_links_is_soon_refused`, which was an expected failure.

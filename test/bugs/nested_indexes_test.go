@@ -14,13 +14,10 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/internal/image"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
+// GD-7
 func TestAnIndexThatIsNamedManyTimesIsNotKeptAsOften(t *testing.T) {
-	if knownbug.Shows(t, "GD-7", `four indexes were fetched over`) {
-		return
-	}
 	const kind, enough = "application/vnd.oci.image.index.v1+json", 1000
 	stored, entries := map[string]string{}, ""
 	for range 4 {

@@ -307,8 +307,8 @@ func (t *Table) endLocked(c *command) {
 	status := unix.WaitStatus(c.Ending.Status)
 	c.Exit = &api.Exit{Code: int32(status.ExitStatus()), Timing: &api.Timing{RunUs: (c.EndedNs - c.StartedNs) / 1000}}
 	c.Exit.CpuUs, c.Exit.PeakMemory, c.Ending = c.Ending.CpuUs, c.Ending.PeakMemory, nil
-	c.outputs[0].release()
-	c.outputs[1].release()
+	c.release(&c.outputs[0])
+	c.release(&c.outputs[1])
 	if status.Signaled() {
 		c.Exit.Signal = int32(status.Signal())
 		c.Exit.Code = 128 + c.Exit.Signal

@@ -127,6 +127,12 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 		}
 		for i, copied := range []*OutputState{state.Stdout, state.Stderr} {
 			o := &c.outputs[i]
+			if o.Withheld > 0 {
+				parts = append(parts, savedPart{buffer: o.withheld, end: o.Withheld, put: func(tail []byte) {
+					copied.WithheldTail = tail
+					state.checkTail(copied, tail)
+				}})
+			}
 			part := savedPart{buffer: o.kept, unsentFrom: c.needed(o), end: o.end()}
 			// Callers come back for what a pause has saved. A snapshot is for forks and rollbacks, which they do not follow.
 			if !leaves || c.stale(now) {
@@ -249,6 +255,9 @@ func (t *Table) Close() {
 	for _, c := range t.list {
 		c.stopTiming()
 		c.dropOutput()
+		for _, o := range c.outputs {
+			o.withheld.DropBefore(o.Withheld)
+		}
 		t.closeInputLocked(c)
 	}
 	t.host.results.Add(int64(-t.results))

@@ -10,7 +10,7 @@ import (
 
 // A command with an api.Keep passes the head of each output on as usual. Of the rest it holds only the tail, until it ends.
 
-// maxKeptTail is small, as tails are not in the spool.
+// maxKeptTail is small, as a tail is read back whole.
 const maxKeptTail = 256 << 10
 
 func checkKeep(keep *api.Keep) error {
@@ -31,28 +31,36 @@ func maxOutputOf(req *api.ExecRequest) uint64 {
 func (o *OutputState) written() uint64 { return o.end() + o.Withheld }
 
 // withhold returns the part of data that belongs to the head.
-func (o *OutputState) withhold(keep *api.Keep, data []byte) []byte {
+func (o *output) withhold(keep *api.Keep, data []byte) []byte {
 	if keep == nil {
 		return data
 	}
 	n := min(uint64(len(data)), back(keep.Head, o.end()))
-	rest := data[n:]
-	o.Withheld += uint64(len(rest))
-	tail := append(o.WithheldTail, rest[back(uint64(len(rest)), keep.Tail):]...) //nolint:gocritic // it is cut on the next line
-	o.WithheldTail = tail[back(uint64(len(tail)), keep.Tail):]
+	o.withheld.Append(data[n:])
+	o.Withheld = o.withheld.End()
+	o.withheld.DropBefore(back(o.Withheld, keep.Tail))
 	return data[:n]
 }
 
-// release passes the tail on.
-func (o *output) release() {
+// checkTail fails a command for which the spool has not kept the whole of a tail.
+func (c *CommandState) checkTail(o *OutputState, tail []byte) {
+	if uint64(len(tail)) < min(o.Withheld, c.Keep.GetTail()) && c.Failure == nil {
+		c.Failure = &api.Failure{Kind: api.Interrupted, Message: "the command's host had no room to keep the end of its output"}
+	}
+}
+
+// release passes the tail on. It may wait for the disk.
+func (c *command) release(o *output) {
 	if o.Withheld == 0 {
 		return
 	}
-	tail := o.WithheldTail
+	tail := o.withheld.Copy(0, o.Withheld)
+	o.withheld.DropBefore(o.Withheld)
+	c.checkTail(o.OutputState, tail)
 	if cut := o.Withheld - uint64(len(tail)); cut > 0 {
 		tail = append(fmt.Appendf(nil, "\n[... %d bytes left out ...]\n", cut), tail...)
 	}
-	o.Withheld, o.WithheldTail = 0, nil
-	o.kept.Append(tail)
+	o.Withheld = 0
+	o.kept.Fill(tail)
 	o.keepTail(tail)
 }

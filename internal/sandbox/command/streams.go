@@ -46,10 +46,12 @@ var (
 type output struct {
 	// Its Data is only the tail that the log shows. The bytes for callers are in kept.
 	*OutputState
-	kept    *spool.Buffer
-	file    *os.File
-	reading bool
-	atEOF   bool
+	kept *spool.Buffer
+	// withheld stands for its WithheldTail.
+	withheld *spool.Buffer
+	file     *os.File
+	reading  bool
+	atEOF    bool
 	// late counts the bytes read since the command's first process ended, and drained says that all of its own are among them.
 	late    uint64
 	drained bool

@@ -126,6 +126,9 @@ func (t *Table) newCommand(state *CommandState) *command {
 		o.kept.Want(o.Sent)
 		o.kept.Fill(o.Data)
 		o.keepTail(nil)
+		o.withheld = pool.NewBuffer(back(o.Withheld, uint64(len(o.WithheldTail))))
+		o.withheld.Fill(o.WithheldTail)
+		o.WithheldTail = nil
 	}
 	switch {
 	case c.Awaited && c.Followed:

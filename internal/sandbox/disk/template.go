@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -67,6 +69,32 @@ func mkfsPath() (string, error) {
 	return "", errors.New("mkfs.ext4 is missing: install e2fsprogs")
 }
 
+// children is held for reading while a child process may have our descriptors.
+var children sync.RWMutex
+
+// AwaitChildren is for one who has just closed a file that it wrote. Until its exec, a child has all of this process's
+// descriptors, and a file that is open for writing cannot be run.
+func AwaitChildren() {
+	children.Lock()
+	defer children.Unlock()
+}
+
+// runChild is cmd.CombinedOutput. Start returns as the child closes its descriptors, so that alone is too soon to let go.
+func runChild(cmd *exec.Cmd) ([]byte, error) {
+	const longestClosing = time.Second
+	var output bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &output, &output
+	children.RLock()
+	closed := sync.OnceFunc(children.RUnlock)
+	defer closed()
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(longestClosing, closed).Stop()
+	err := cmd.Wait()
+	return output.Bytes(), err
+}
+
 func format(dir string, s shape) (*template, error) {
 	mkfs, err := mkfsPath()
 	if err != nil {
@@ -87,7 +115,7 @@ func format(dir string, s shape) (*template, error) {
 		"-E", "lazy_itable_init=1,nodiscard,num_backup_sb=0",
 		fdPath(3))
 	cmd.ExtraFiles = []*os.File{image}
-	if output, err := cmd.CombinedOutput(); err != nil {
+	if output, err := runChild(cmd); err != nil {
 		return nil, fmt.Errorf("mkfs.ext4: %w: %s", err, bytes.TrimSpace(output))
 	}
 

@@ -23,15 +23,19 @@ const (
 // A Host is what the file calls of all sandboxes share (rule 11). It is safe for concurrent use.
 type Host struct {
 	pieces, bodies *semaphore.Weighted
-	names          *quota.Pool
-	turns          chan struct{}
+	// An archive holds its names for as long as its reader takes, so listings have a pool of their own.
+	names, packedNames *quota.Pool
+	turns              chan struct{}
 }
 
-// NewHost returns one that has that much memory for pieces of files, as much for what is being written, and half as much for directories' entries.
+// NewHost returns one that has that much memory for pieces of files, as much for what is being written, and half as much each for listings and for archives' names.
 func NewHost(memory int64) *Host {
+	names := func(what string) *quota.Pool {
+		return &quota.Pool{What: what, Size: memory / 2, Allowance: 4 * smallPiece, Patience: time.Minute}
+	}
 	return &Host{
 		pieces: semaphore.NewWeighted(memory), bodies: semaphore.NewWeighted(max(memory, 2*MaxWrite)), turns: make(chan struct{}, sharedTurns),
-		names: &quota.Pool{What: "memory for a directory's entries", Size: memory / 2, Allowance: 4 * smallPiece, Patience: time.Minute},
+		names: names("memory for a directory's entries"), packedNames: names("memory for an archive's names"),
 	}
 }
 

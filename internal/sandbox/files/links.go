@@ -13,6 +13,22 @@ import (
 // maxLinks is how many the kernel follows in one path.
 const maxLinks = 40
 
+// maxSteps bounds the parts of all the paths at which one call looks, as no capture can begin during it. The deepest path takes a quarter.
+const maxSteps = 1 << 23
+
+// steps counts those parts.
+type steps int
+
+func (s *steps) lookAt(name string) error {
+	if len(name) >= unix.PathMax {
+		return unix.ENAMETOOLONG
+	}
+	if *s += steps(strings.Count(name, "/")); *s > maxSteps {
+		return api.Errorf(api.LimitExceeded, "one call cannot go through so many very deep paths; use a command")
+	}
+	return nil
+}
+
 // isOffDisk reports whether programs see a clean path on another file system.
 func isOffDisk(name string) bool {
 	beneath := func(dir string) bool { return strings.HasPrefix(name+"/", dir+"/") }
@@ -45,11 +61,14 @@ func (root Root) look(name string) (st unix.Stat_t, target string, err error) {
 
 // resolve returns the clean path, with no link in it, that an absolute one leads to. What cannot be looked at is taken
 // for a directory. lastFlag is O_NOFOLLOW to leave a link at the end alone.
-func (root Root) resolve(name string, lastFlag int) (string, error) {
+func (root Root) resolve(name string, lastFlag int, taken *steps) (string, error) {
 	done, rest := "/", strings.Split(name, "/")
 	for links := 0; len(rest) > 0; {
 		next := path.Join(done, rest[0])
 		rest = rest[1:]
+		if err := taken.lookAt(next); err != nil {
+			return "", err
+		}
 		_, target, _ := root.look(next)
 		if target == "" || len(rest) == 0 && lastFlag == unix.O_NOFOLLOW {
 			done = next
@@ -75,7 +94,7 @@ func (root Root) checkLinks(name string, lastFlag int) error {
 	if !errors.Is(err, unix.ELOOP) {
 		return nil // the call meets any other failure itself
 	}
-	resolved, err := root.resolve(name, lastFlag)
+	resolved, err := root.resolve(name, lastFlag, new(steps))
 	if isOffDisk(resolved) {
 		return errOffDisk(name + ", which leads to " + resolved + ",")
 	}

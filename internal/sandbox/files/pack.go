@@ -43,13 +43,13 @@ func (c *Calls) ReadArchive(ctx context.Context, req *api.PathRequest, send func
 	size, giveBack := c.Host.takePieces(2, largePiece) // one is read while the other fills
 	defer giveBack()
 	pieces := bufio.NewWriterSize(sendWriter(send), int(size))
-	p := &packer{calls: c, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}, account: c.Host.names.Open(), pieceSize: size}
+	p := &packer{calls: c, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}, account: c.Host.packedNames.Open(), pieceSize: size}
 	defer p.account.Close()
 	err := c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) (err error) {
 		if err := c.Sandbox.TellOfMarks("pack", name, req.AcceptInterrupted); err != nil {
 			return err
 		}
-		p.top, err = root.resolve(name, 0)
+		p.top, err = root.resolve(name, 0, new(steps))
 		return err
 	})
 	if err == nil {

@@ -24,9 +24,6 @@ import (
 // coarseTick is how far a file's times may lag behind the wall clock.
 const coarseTick = 10 * time.Millisecond
 
-// maxSteps bounds the parts of all the paths at which one call looks, as no capture can begin during it. The deepest path takes a quarter.
-const maxSteps = 1 << 23
-
 // An unpacker follows links by itself, since it matters whose they are, and has the kernel follow none. So a program
 // that plants one meanwhile can make the call fail, but cannot lead it elsewhere. See journal/copies.md.
 type unpacker struct {
@@ -39,7 +36,7 @@ type unpacker struct {
 	dirs  map[string]string
 	made  map[string]bool
 	links int // followed for the present entry
-	steps int
+	steps steps
 }
 
 // errLeavesDisk is for an entry that would be where programs see another file system.
@@ -149,8 +146,8 @@ func (u *unpacker) enter(parent, base string, mayReplace bool) (string, error) {
 	if isOffDisk(name) && name != "/dev" {
 		return "", errLeavesDisk
 	}
-	if u.steps += strings.Count(name, "/"); u.steps > maxSteps {
-		return "", api.Errorf(api.LimitExceeded, "the archive has too many very deep paths for one call; use a command to unpack it")
+	if err := u.steps.lookAt(name); err != nil {
+		return "", err
 	}
 	st, target, err := u.root.look(name)
 	switch {
@@ -221,13 +218,26 @@ func (u *unpacker) putDir(name string, h *tar.Header) error {
 		if u.KeepOwners || u.made[found] {
 			return u.describe(fd, h)
 		}
-		if mode := uint32(h.Mode & 0o7777); mode != 0o755 {
-			if err := unix.Fchmod(fd, mode); err != nil {
-				return err
-			}
+		var st unix.Stat_t
+		if err := unix.Fstat(fd, &st); err != nil {
+			return err
+		}
+		if err := unix.Fchmod(fd, mergedMode(st.Mode&0o7777, uint32(h.Mode&0o7777), name == ".")); err != nil {
+			return err
 		}
 		return setTime(fd, "", h.ModTime)
 	})
+}
+
+// mergedMode is for a directory that exists. The usual mode takes nothing from one like /tmp, and opens the
+// destination only to its owner, who must be able to find what is put there.
+func mergedMode(has, entry uint32, isDestination bool) uint32 {
+	if entry == 0o755 && (isDestination || has == 0o1777) {
+		return has | 0o700
+	} else if entry == 0o755 {
+		return entry | has&unix.S_ISGID // as chmod does
+	}
+	return entry
 }
 
 // place returns the real path for an entry that is no directory.
@@ -247,7 +257,7 @@ func (u *unpacker) place(name string) (string, error) {
 		if target == "" || u.replacesAll() || !u.follows(&st) {
 			return found, nil
 		}
-		if end, _ := u.root.resolve(found, 0); isOffDisk(end) {
+		if end, _ := u.root.resolve(found, 0, &u.steps); isOffDisk(end) {
 			return found, nil
 		}
 		way = target
@@ -270,7 +280,7 @@ func (u *unpacker) put(ctx context.Context, name string, h *tar.Header, content 
 		case tar.TypeReg:
 			create = func() error { return u.putFile(dir, base, h, content) }
 		case tar.TypeLink:
-			return u.putHardLink(dir, base, found, h.Linkname)
+			return u.putHardLink(dir, base, found, h.Linkname, name != ".")
 		case tar.TypeSymlink:
 			create = func() error { return u.putSpecial(unix.Symlinkat(h.Linkname, dir, base), dir, base, h) }
 		case tar.TypeFifo:
@@ -278,13 +288,13 @@ func (u *unpacker) put(ctx context.Context, name string, h *tar.Header, content 
 		default:
 			return api.Errorf(api.Invalid, "%.200q is of a kind that cannot be unpacked", h.Name)
 		}
-		return u.replacing(dir, base, create)
+		return u.replacing(dir, base, name != ".", create)
 	})
 }
 
 // replacing calls create, which fails if the name is taken, and calls it again once that is free. Writing to what
-// has the name could reach another file, by a link of either kind.
-func (u *unpacker) replacing(dir int, base string, create func() error) error {
+// has the name could reach another file, by a link of either kind. Beneath the destination, a directory that the sandbox has made or changed goes too.
+func (u *unpacker) replacing(dir int, base string, isBeneath bool, create func() error) error {
 	err := create()
 	if !errors.Is(err, unix.EEXIST) {
 		return err
@@ -293,7 +303,7 @@ func (u *unpacker) replacing(dir int, base string, create func() error) error {
 	if unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
 		clear(u.dirs) // some may have been reached through it
 	}
-	if err = unix.Unlinkat(dir, base, 0); errors.Is(err, unix.EISDIR) && u.replacesAll() {
+	if err = unix.Unlinkat(dir, base, 0); errors.Is(err, unix.EISDIR) && (u.replacesAll() || isBeneath && !u.follows(&st)) {
 		err = removeAll(dir, base, 0)
 	}
 	if err != nil && !errors.Is(err, unix.ENOENT) {
@@ -343,7 +353,7 @@ func (u *unpacker) write(f *os.File, offset int64, h *tar.Header, content io.Rea
 	return err
 }
 
-func (u *unpacker) putHardLink(dir int, base, found, first string) error {
+func (u *unpacker) putHardLink(dir int, base, found, first string, isBeneath bool) error {
 	if !filepath.IsLocal(first) {
 		return api.Errorf(api.Invalid, "a hard link leads to %.200q, which is outside the archive", first)
 	}
@@ -352,7 +362,7 @@ func (u *unpacker) putHardLink(dir int, base, found, first string) error {
 		return err
 	}
 	return u.inParent(first, func(firstDir int, firstBase string) error {
-		return u.replacing(dir, base, func() error { return unix.Linkat(firstDir, firstBase, dir, base, 0) })
+		return u.replacing(dir, base, isBeneath, func() error { return unix.Linkat(firstDir, firstBase, dir, base, 0) })
 	})
 }
 

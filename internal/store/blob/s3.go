@@ -93,17 +93,26 @@ func parseS3(rest string) (s3Config, error) {
 	return cfg, nil
 }
 
-func openS3(ctx context.Context, rest string) (Store, error) {
-	cfg, err := parseS3(rest)
-	if err != nil {
-		return nil, err
-	}
-	transport, err := minio.DefaultTransport(cfg.tls)
+func newTransport(tls bool) (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(tls)
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = 64
 	transport.DialContext = newDialer().DialContext
+	transport.ResponseHeaderTimeout = 0 // only its call may give up a first try
+	return transport, nil
+}
+
+func openS3(ctx context.Context, rest string) (Store, error) {
+	cfg, err := parseS3(rest)
+	if err != nil {
+		return nil, err
+	}
+	transport, err := newTransport(cfg.tls)
+	if err != nil {
+		return nil, err
+	}
 	keys, sender, err := cfg.authorize(ctx, checkListings{copyReplies{transport}})
 	if err != nil {
 		return nil, err

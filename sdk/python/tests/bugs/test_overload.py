@@ -75,7 +75,6 @@ async def test_writes_at_once_fit_in_a_gateway(cluster):
     assert peak < 2048, f"the gateway took {peak} MiB"
 
 
-@pytest.mark.bug("GD-13", r"the daemon grew by \d+ MiB")
 async def test_kept_tails_count_as_output(cluster):
     cluster.start()
     script = "head -c 600000 /dev/zero | tee /dev/stderr; : >/tmp/done-$$; exec sleep 600"

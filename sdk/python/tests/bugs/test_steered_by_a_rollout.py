@@ -32,7 +32,6 @@ def test_an_upload_follows_no_link_of_a_graft(yard, sent):
     expect("the grader's tool", verdict(grader.exec, "cat /tools/check"), "honest")
 
 
-@pytest.mark.bug("US-4", "its mode: 0")
 def test_an_upload_opens_a_directory_that_the_rollout_has_closed(yard, sent):
     box = yard.create("base")
     control(verdict(box.exec, "mkdir -p /repo/tests; chmod 0 /repo/tests"), "")
@@ -40,7 +39,6 @@ def test_an_upload_opens_a_directory_that_the_rollout_has_closed(yard, sent):
     expect("its mode", verdict(box.exec, "stat -c %a /repo/tests"), "755")
 
 
-@pytest.mark.bug("GD-12", "the read: slow")
 def test_a_chain_of_long_links_is_soon_refused(yard):
     box = yard.create("base")
     control(verdict(box.exec, f"cd /tmp; for i in $(seq 38); do ln -s l$((i + 1))/{'a/' * 2040} l$i; done"), "")
