@@ -1,6 +1,6 @@
 # A late answer replaces the console's open dialog
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** WB-2. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** All sandboxes share one dialog and one terminal, and the last answer takes them: `openFork` in `internal/gateway/console/static/terminal.js`, and `batch` and `showDetail` in `detail.js`.
 
-**Likely cure,** not tried. Number the clicks, as `Listing.reads` does, and let only the latest draw. Closing counts as a click. Destroy a fork that arrives for an earlier one.
+**Fix.** A dialog opens at its click, and an answer draws only into its own sandbox's. A terminal opens only if nothing has been chosen since its click; otherwise its fork is destroyed.
 
 **Test.** `TestConsoleKeepsTheDialogThatWasOpenedLast`, in `test/e2e/console_bugs_test.go`. It has the dialog, and not the terminal.
+
+**Cost.** None is known.

@@ -1,6 +1,6 @@
 # The console's errors vanish
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** WB-4. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A click's error goes to `#problem`, at the top of the page, which `keepFresh` (`internal/gateway/console/static/page.js`) clears after each refresh. `onclose` (`terminal.js`) ignores the outcome of its `Destroy`.
 
-**Likely cure,** not tried. Give the errors of clicks a place of their own, in view, until they are dismissed. Await the `Destroy`, and report its failure there.
+**Fix.** The error of a click stays in view until it is dismissed. So does that of a fork's `Destroy`.
 
 **Test.** `TestConsoleKeepsTheErrorOfAClick`, in `test/e2e/console_bugs_test.go`. It has the refused fork alone.
+
+**Cost.** None is known.

@@ -1,6 +1,6 @@
 # The console's fork joins the run that it looks at
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** WB-5. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The snapshot of `openRollout` (`internal/gateway/console/static/detail.js`) and the fork of `openFork` (`terminal.js`) inherit the labels.
 
-**Likely cure,** not tried. Give each inherited label an empty value in both calls, which takes it off. Delete the snapshot when the terminal closes.
+**Fix.** Both calls take the inherited labels off, and the snapshot is deleted with the fork.
 
 **Test.** `TestConsoleAddsNothingToARun`, in `test/e2e/console_bugs_test.go`.
+
+**Cost.** None is known.

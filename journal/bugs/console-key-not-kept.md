@@ -1,6 +1,6 @@
 # The console has no form in Firefox, and a reload signs out
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** WB-1. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The key is kept as `sessionStorage.key` (`internal/gateway/console/static/api.js` and `page.js`), which is a built-in method.
 
-**Likely cure,** not tried. Use `getItem` and `setItem`.
+**Fix.** `getItem` and `setItem`, under another name.
 
 **Test.** `TestConsoleStaysSignedInAfterAReload`, in `test/e2e/console_bugs_test.go`. It runs in Chromium alone.
+
+**Cost.** None is known.

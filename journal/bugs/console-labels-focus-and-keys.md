@@ -1,6 +1,6 @@
 # The console misreads some labels and keys, and drops the focus
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** WB-6. **Found by** the independent check of afa1f0ce.
 
@@ -8,8 +8,10 @@
 
 **Cause.** `showRuns` (`internal/gateway/console/static/page.js`) writes a label as text that `parseQuery` reads otherwise. `fill` (`view.js`) replaces every row at each refresh. `fetch` throws for a header that is not Latin-1, and `keepFresh` takes any error but `unauthenticated` to mean signed in.
 
-**Likely cure,** not tried. Quote and escape names and values in a query. Replace only the rows that have changed. Refuse such a key at the form, and hide the form only after a call has succeeded.
+**Fix.** A query quotes and escapes names and values. A refresh keeps the rows that have not changed. A key that no header can hold is a wrong key.
 
 **Test.** `TestConsoleFindsAnyLabelAndKeepsFocusAndItsForm`, in `test/e2e/console_bugs_test.go`.
 
-**Smaller, with no test.** The message for a wrong key names `FORKYARD_API_KEY`. Escape destroys a terminal's fork with no warning. A host's death shows there as a protocol error. Erase-line is ignored, and the log shows raw colour codes. On a phone the dialog's Close is off the screen.
+**Smaller, open, and with no test.** Escape destroys a terminal's fork with no warning. A host's death shows there as a protocol error. Erase-line is ignored, and the log shows raw colour codes. On a phone the dialog's Close is off the screen.
+
+**Cost.** None is known.

@@ -1,6 +1,6 @@
 # The console shows old data as current
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** WB-3. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `request` (`internal/gateway/console/static/api.js`) has no timeout. `page.js` shows neither the data's age nor the status's problems, and does not refresh an open dialog. `survey.go` rests ten times as long as its last survey took, stall included.
 
-**Likely cure,** not tried. Give refreshes a timeout, mark what is old (the survey has `at`), show the problems, and refresh the dialog. Set the survey's rest by the number of records that it read.
+**Fix.** A read gives up after 10 s, and the page then dims, and says since when it is old. It shows the status's problems and the survey's time, and refreshes an open dialog. A survey rests by the number of its records.
 
 **Test.** `TestConsoleSaysThatItsGatewayHangs`, in `test/e2e/console_bugs_test.go`. It has the hung gateway alone.
+
+**Cost.** None is known.

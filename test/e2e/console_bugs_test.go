@@ -12,7 +12,6 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
@@ -54,9 +53,6 @@ func inPage(page context.Context, t *testing.T, script string) string {
 }
 
 func TestConsoleStaysSignedInAfterAReload(t *testing.T) {
-	if knownbug.Shows(t, "WB-1", `a reload signs out`) {
-		return
-	}
 	page, _, _ := signedIn(t, nil)
 	check(t, chromedp.Do(page, chromedp.Reload()))
 	if inPage(page, t, `await until(() => !$("main").hidden || !$("#login").hidden); return $("main").hidden`) != "false" {
@@ -65,9 +61,6 @@ func TestConsoleStaysSignedInAfterAReload(t *testing.T) {
 }
 
 func TestConsoleKeepsTheDialogThatWasOpenedLast(t *testing.T) {
-	if knownbug.Shows(t, "WB-2", `the open dialog is now that of`) {
-		return
-	}
 	page, c, first := signedIn(t, nil)
 	second := must(c.Create(page, "base"))(t)
 	// The pause is held up on its way, until the second dialog is open.
@@ -87,9 +80,6 @@ func TestConsoleKeepsTheDialogThatWasOpenedLast(t *testing.T) {
 }
 
 func TestConsoleSaysThatItsGatewayHangs(t *testing.T) {
-	if knownbug.Shows(t, "WB-3", `the page says nothing`) {
-		return
-	}
 	page, c, _ := signedIn(t, nil)
 	check(t, syscall.Kill(c.PID("gateway"), syscall.SIGSTOP))
 	defer syscall.Kill(c.PID("gateway"), syscall.SIGCONT)
@@ -99,9 +89,6 @@ func TestConsoleSaysThatItsGatewayHangs(t *testing.T) {
 }
 
 func TestConsoleKeepsTheErrorOfAClick(t *testing.T) {
-	if knownbug.Shows(t, "WB-4", `the error .*trace.* is gone`) {
-		return
-	}
 	page, _, box := signedIn(t, nil)
 	sh(t, box, `python3 -c 'import ctypes, subprocess, time
 subprocess.Popen(["sleep", "999"], preexec_fn=lambda: ctypes.CDLL(None).ptrace(0, 0, 0, 0))
@@ -113,9 +100,6 @@ open("/ready", "w"); time.sleep(999)' >/dev/null 2>&1 & until [ -e /ready ]; do 
 }
 
 func TestConsoleAddsNothingToARun(t *testing.T) {
-	if knownbug.Shows(t, "WB-5", `has 2 sandboxes and 1 snapshots`) {
-		return
-	}
 	run := map[string]string{"run": "r1"}
 	page, c, _ := signedIn(t, run)
 	inPage(page, t, `await click("#boxes", "open a fork"); await find("#screen", "#")`)
@@ -125,11 +109,8 @@ func TestConsoleAddsNothingToARun(t *testing.T) {
 }
 
 func TestConsoleFindsAnyLabelAndKeepsFocusAndItsForm(t *testing.T) {
-	if knownbug.Shows(t, "WB-6", `(?s)drops the focus.*lists none.*hides the form`) {
-		return
-	}
 	page, _, box := signedIn(t, map[string]string{"q": `"a"`})
-	if inPage(page, t, `$("#boxes button").focus(); await sleep(5); return document.activeElement.textContent`) != box.ID {
+	if inPage(page, t, `(await find("#boxes button", "")).focus(); await sleep(5); return document.activeElement.textContent`) != box.ID {
 		t.Error("a redraw drops the focus")
 	}
 	if inPage(page, t, `await click("#runs", "q="); await sleep(3); return $("#boxes button")?.textContent`) != box.ID {
@@ -137,7 +118,7 @@ func TestConsoleFindsAnyLabelAndKeepsFocusAndItsForm(t *testing.T) {
 	}
 	inPage(page, t, `sessionStorage.clear()`)
 	check(t, chromedp.Do(page, chromedp.Reload(), chromedp.SendKeys(chromedp.CSS("#key"), "“key”\n")))
-	if inPage(page, t, `await sleep(1); return $("#login").hidden`) != "false" {
+	if inPage(page, t, `await until(alerts); return $("#login").hidden`) != "false" {
 		t.Error("a key with curly quotes hides the form")
 	}
 }

@@ -17,9 +17,9 @@ const (
 	maxRuns       = 50
 	maxImages     = 100
 	surveyTimeout = 5 * time.Minute
-	// A survey reads every record, so it rests ten times as long as it took.
-	restFactor = 10
-	leastRest  = time.Second
+	// A survey reads every record, so it rests in proportion to them. The time that it took would count a stall of etcd too.
+	restPerRecord = 250 * time.Microsecond
+	leastRest     = time.Second
 )
 
 // A survey sums up every sandbox and snapshot.
@@ -75,7 +75,10 @@ func (s *surveyor) latest() *survey {
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.last, s.next = cmp.Or(taken, s.last), time.Now().Add(max(restFactor*time.Since(began), leastRest))
+			s.last, s.next = cmp.Or(taken, s.last), time.Now().Add(leastRest)
+			if s.last != nil {
+				s.next = s.next.Add(time.Duration(s.last.size()) * restPerRecord)
+			}
 		}()
 	}
 	return s.last

@@ -7,16 +7,35 @@ export class Failure extends Error {
   }
 }
 
-export async function request(path, options = {}) {
-  const headers = { ...options.headers, "X-API-Key": sessionStorage.key ?? "" };
+// readPatience bounds a read, so that a gateway which hangs is noticed.
+const readPatience = 10_000;
+
+export const storedKey = () => sessionStorage.getItem("api-key") ?? "";
+export const storeKey = (key) => sessionStorage.setItem("api-key", key);
+// newKey names one call, so that a late try of it changes nothing.
+export const newKey = () => `console-${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
+
+async function request(path, options) {
+  if (/[^ -~]/.test(storedKey())) throw new Failure({ code: "unauthenticated" }); // no header can hold it
+  const headers = { ...options.headers, "X-API-Key": storedKey() };
   const response = await fetch(path, { ...options, headers });
   if (!response.ok) throw new Failure(await response.json().catch(() => ({ message: response.statusText })));
   return response;
 }
 
-export async function call(method, body = {}) {
+export async function call(method, body, signal) {
   const headers = { "Content-Type": "application/json" };
-  return (await request(`/forkyard.v1.${method}`, { method: "POST", headers, body: JSON.stringify(body) })).json();
+  return (await request(`/forkyard.v1.${method}`, { method: "POST", headers, body: JSON.stringify(body), signal })).json();
+}
+
+export const get = (path) => request(path, { signal: AbortSignal.timeout(readPatience) });
+export const read = (method, body) => call(method, body, AbortSignal.timeout(readPatience));
+
+// batch makes a call that takes many sandboxes, for one.
+export async function batch(method, id) {
+  for await (const { outcomes = [] } of stream(method, { ids: [id], key: newKey() })) {
+    if (outcomes[0]?.failure) throw new Error(outcomes[0].failure.message);
+  }
 }
 
 // Each message of a stream has a byte of flags and four of length before it.

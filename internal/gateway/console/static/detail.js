@@ -1,21 +1,7 @@
 // One sandbox in detail, with its log of commands.
-import { call, stream } from "./api.js";
-import { openFork } from "./terminal.js";
-import { $, button, bytes, count, duration, make, moment, pairs, state } from "./view.js";
-
-// openRollout forks a sandbox. One that is paused or lost stays so: the fork is of its last acknowledged state.
-export async function openRollout(sandbox) {
-  const { state } = await call("Yard/GetSandbox", { id: sandbox });
-  const { id } = await call("Yard/TakeSnapshot", { target: { sandbox }, ttl: "3600s", lastSaved: state !== "LIVE" });
-  await openFork(id, sandbox);
-}
-
-async function batch(method, id) {
-  for await (const { outcomes = [] } of stream(method, { ids: [id], key: `console-${Date.now()}` })) {
-    if (outcomes[0]?.failure) throw new Error(outcomes[0].failure.message);
-  }
-  await showDetail(id);
-}
+import { batch, read } from "./api.js";
+import { openRollout } from "./terminal.js";
+import { $, button, bytes, choose, count, duration, make, moment, pairs, state, update } from "./view.js";
 
 function facts(box) {
   const { limits, network = {}, image } = box.spec, usage = box.usage;
@@ -63,23 +49,43 @@ function logEntry(entry, id) {
     notes && make("div", { className: "bad" }, notes));
 }
 
-export async function showDetail(id) {
-  const box = await call("Yard/GetSandbox", { id });
-  $("detail-title").textContent = id;
-  $("detail-problem").textContent = "";
-  $("detail-actions").replaceChildren(
-    button("Open a fork", () => openRollout(id), { id: "detail-fork" }),
-    { LIVE: button("Pause", () => batch("Yard/Pause", id)), PAUSED: button("Resume", () => batch("Yard/Resume", id)) }[box.state] ?? "",
-    button("Refresh", () => showDetail(id)),
-    button("Close", async () => $("detail").close(), { id: "detail-close" }));
-  const shown = Object.entries(facts(box)).filter(([, value]) => value);
-  $("facts").replaceChildren(...shown.flatMap(([name, value]) => [make("dt", {}, name), make("dd", {}, ...[value].flat())]));
-  $("log").replaceChildren();
-  $("log-note").textContent = "";
-  if (!$("detail").open) $("detail").showModal();
+const isShown = (id) => $("detail").open && $("detail-title").textContent === id;
+let reads = 0;
 
-  const { entries = [], dropped, saved } = await call("Yard/GetLog", { id });
-  if ($("detail-title").textContent !== id) return;
+export async function showDetail(id) {
+  choose();
+  $("detail-title").textContent = id;
+  for (const part of ["detail-problem", "facts", "log", "log-note"]) $(part).replaceChildren();
+  showActions(id);
+  if (!$("detail").open) $("detail").showModal();
+  await Promise.all([refreshDetail(), showLog(id)]);
+}
+$("detail").oncancel = () => void choose();
+
+function showActions(id, now) {
+  const change = { LIVE: "Pause", PAUSED: "Resume" }[now];
+  const named = (error) => Promise.reject(new Error(`${change} of ${id}: ${error.message}`));
+  update($("detail-actions"),
+    button("Open a fork", () => openRollout(id), { id: "detail-fork", value: id }),
+    ...(change ? [button(change, () => batch(`Yard/${change}`, id).then(refreshDetail, named), { value: id })] : []),
+    button("Refresh", () => showDetail(id), { value: id }),
+    button("Close", async () => (choose(), $("detail").close()), { id: "detail-close" }));
+}
+
+// refreshDetail reads the facts of the open dialog again, if there is one.
+export async function refreshDetail() {
+  const id = $("detail-title").textContent, turn = ++reads;
+  if (!isShown(id)) return;
+  const box = await read("Yard/GetSandbox", { id }).catch((error) => ({ error }));
+  if (turn !== reads || !isShown(id)) return;
+  showActions(id, box.state);
+  const shown = Object.entries(box.error ? { state: state(`unknown: ${box.error.message}`) } : facts(box)).filter(([, value]) => value);
+  update($("facts"), ...shown.flatMap(([name, value]) => [make("dt", {}, name), make("dd", {}, ...[value].flat())]));
+}
+
+async function showLog(id) {
+  const { entries = [], dropped, saved } = await read("Yard/GetLog", { id });
+  if (!isShown(id)) return;
   const notes = [entries.length ? "the latest first" : "none", saved && "as of its last save", dropped && `${count(dropped)} earlier ones are not kept`];
   $("log-note").textContent = notes.filter(Boolean).join("; ");
   $("log").replaceChildren(...entries.toReversed().map((entry) => logEntry(entry, id)));

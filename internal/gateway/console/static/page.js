@@ -1,9 +1,9 @@
 // Every list is read a page at a time, so the page costs the same however large the cluster is.
-import { call, request } from "./api.js";
-import { openRollout, showDetail } from "./detail.js";
+import { get, read, storeKey, storedKey } from "./api.js";
+import { refreshDetail, showDetail } from "./detail.js";
 import { plots } from "./plots.js";
-import { openFork } from "./terminal.js";
-import { $, button, bytes, count, fill, make, moment, pairs, report, state } from "./view.js";
+import { openFork, openRollout } from "./terminal.js";
+import { $, button, bytes, count, fill, make, moment, pairs, report, state, update } from "./view.js";
 
 const refreshEvery = 2000, shownHosts = 100;
 
@@ -17,27 +17,30 @@ class Listing {
   }
 
   async refresh() {
-    const read = ++this.reads;
-    const page = await call(this.method, { ...filter, limit: this.limit, page: this.starts.at(-1) });
-    if (read !== this.reads) return; // a later search or page has been asked for
+    const asked = ++this.reads;
+    const page = await read(this.method, { ...filter, limit: this.limit, page: this.starts.at(-1) });
+    if (asked !== this.reads) return; // a later search or page has been asked for
     this.show(page);
-    const turn = (starts) => () => ((this.starts = starts), this.refresh());
-    $(`${this.id}-pages`).replaceChildren(
-      button("Previous", turn(this.starts.slice(0, -1)), { disabled: this.starts.length === 1 }),
+    const turn = (text, starts, properties) => button(text, () => ((this.starts = starts), this.refresh()), { ...properties, value: starts.join() });
+    update($(`${this.id}-pages`),
+      turn("Previous", this.starts.slice(0, -1), { disabled: this.starts.length === 1 }),
       make("small", {}, `page ${this.starts.length}`),
-      button("Next", turn([...this.starts, page.nextPage]), { disabled: !page.nextPage, id: `${this.id}-next` }));
+      turn("Next", [...this.starts, page.nextPage], { disabled: !page.nextPage, id: `${this.id}-next` }));
   }
 }
 
 const listings = [new Listing("boxes", "Yard/ListSandboxes", 50, showSandboxes), new Listing("tree", "Yard/ListSnapshots", 200, showTree)];
 let filter = {};
 
-// parseQuery reads words of the form NAME=VALUE or NAME="VALUE" as labels, and any other as the beginning of an id.
+const quote = (text) => (/[\s"=]/.test(text) ? `"${text.replace(/["\\]/g, "\\$&")}"` : text);
+const unquote = (text) => (/^".*"$/s.test(text) ? text.slice(1, -1).replace(/\\(["\\])/g, "$1") : text);
+
+// parseQuery reads words of the form NAME=VALUE as labels, and any other as the beginning of an id. Either side may be quoted.
 function parseQuery(text) {
   const found = { labels: {} };
-  for (const [, name, quoted, plain, word] of text.matchAll(/([^\s=]+)=(?:"([^"]*)"|(\S*))|(\S+)/g)) {
+  for (const [, name, value, word] of text.matchAll(/("(?:\\.|[^"\\])*"|[^\s=]+)=("(?:\\.|[^"\\])*"|\S*)|(\S+)/gs)) {
     if (word) found.prefix = word.toLowerCase();
-    else found.labels[name] = quoted ?? plain;
+    else found.labels[unquote(name)] = unquote(value);
   }
   return found;
 }
@@ -54,7 +57,7 @@ function showTotals(status, survey) {
   if (survey) Object.assign(totals, { paused: count(survey.paused), lost: count(survey.lost), "if nothing were shared": bytes(survey.logical) });
   totals["stored, as last measured"] = bytes(status.storedBytes);
   $("cluster").textContent = `cluster ${status.cluster}`;
-  $("totals").replaceChildren(...Object.entries(totals).map(([name, value]) => make("div", {}, make("b", {}, value), name)));
+  update($("totals"), ...Object.entries(totals).map(([name, value]) => make("div", {}, make("b", {}, value), name)));
 }
 
 function showHosts(hosts = []) {
@@ -72,8 +75,8 @@ function showHosts(hosts = []) {
 function showRuns(runs) {
   fill("runs", ["label", "live", "paused", "lost", "snapshots", "unshared size"], (runs ?? []).map((run) => {
     const chosen = filter.labels[run.name] === run.value;
-    const query = /\s/.test(run.value) ? `${run.name}="${run.value}"` : `${run.name}=${run.value}`;
-    const name = button(`${run.name}=${run.value}`.slice(0, 48), () => search(chosen ? "" : query), { className: chosen ? "chosen" : "" });
+    const query = `${quote(run.name)}=${quote(run.value)}`;
+    const name = button(`${run.name}=${run.value}`.slice(0, 48), () => search(chosen ? "" : query), { className: chosen ? "chosen" : "", title: query });
     return [name, count(run.live), count(run.paused), count(run.lost), count(run.snapshots), bytes(run.logical)];
   }));
 }
@@ -84,7 +87,7 @@ function showTree({ snapshots = [] }) {
   const children = Map.groupBy(inOrder, (s) => (known.has(s.parent) ? s.parent : ""));
   const rows = (parent, depth) => (children.get(parent) ?? []).flatMap((s) => [
     [make("code", {}, "  ".repeat(Math.min(depth, 12)) + (depth ? "└ " : "") + s.id), moment(s.created),
-      s.logicalBytes ? bytes(s.logicalBytes) : "", bytes(s.newBytes), button("open a fork", () => openFork(s.id))],
+      s.logicalBytes ? bytes(s.logicalBytes) : "", bytes(s.newBytes), button("open a fork", () => openFork(s))],
     ...rows(s.id, depth + 1),
   ]);
   fill("tree", ["id", "taken", "size", "added to the store", ""], rows("", 0));
@@ -105,11 +108,14 @@ function showImages({ images = [], imageCount }) {
 
 async function refresh() {
   const [status, survey, figures] = await Promise.all([
-    call("Yard/Status", { quick: true }),
-    request("survey").then((response) => response.json()),
+    read("Yard/Status", { quick: true }),
+    get("survey").then((response) => response.json()),
     plots(),
+    refreshDetail(),
     ...listings.map((listing) => listing.refresh()),
   ]);
+  update($("problems"), ...(status.problems ?? []).map((problem) => make("div", {}, problem)));
+  $("runs-note").textContent = survey ? `counted at ${moment(survey.at)}; choose one to search for it` : "";
   showTotals(status, survey);
   showHosts(status.hosts);
   showRuns(survey?.runs);
@@ -117,22 +123,25 @@ async function refresh() {
   $("plots").replaceChildren(...figures);
 }
 
+let freshAt;
+
 async function keepFresh() {
-  let open = true;
-  try {
-    if (!document.hidden) await refresh();
-    $("problem").textContent = "";
-  } catch (error) {
-    open = error.code !== "unauthenticated";
-    if (sessionStorage.key) report(error);
-  }
+  const error = document.hidden ? undefined : await refresh().then(() => void (freshAt = new Date()), (error) => error);
+  const open = error?.code !== "unauthenticated";
+  if (!open) $("problem").textContent = storedKey() && "That is not the cluster's API key.";
+  else $("problem").textContent = error ? `Not refreshed${freshAt ? ` since ${moment(freshAt)}` : ""}: ${error.message}` : "";
+  document.body.classList.toggle("old", Boolean(error) || document.hidden);
   [$("login").hidden, document.querySelector("main").hidden] = [open, !open];
   if (open) setTimeout(keepFresh, refreshEvery);
 }
 
+$("dismiss").onclick = () => {
+  $("failure").hidden = true;
+  $("failure-text").textContent = "";
+};
 $("login").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.key = $("key").value.trim();
+  storeKey($("key").value.trim());
   keepFresh();
 };
 $("search").onsubmit = (event) => {

@@ -1,5 +1,5 @@
 // Latency plots, from the differences between readings of the gateway's histograms.
-import { request } from "./api.js";
+import { get } from "./api.js";
 import { duration, make } from "./view.js";
 
 const calls = { Fork: "Fork", Exec: "Command", TakeSnapshot: "Snapshot", Pause: "Pause", Resume: "Resume" };
@@ -11,7 +11,7 @@ let before;
 // read returns each call's buckets, as [upper bound, count up to it].
 async function read() {
   const buckets = {};
-  const text = await (await request("/metrics")).text();
+  const text = await (await get("/metrics")).text();
   for (const [, call, bound, count] of text.matchAll(/^forkyard_call_seconds_bucket{call="(\w+)",outcome="ok",le="(.+)"} (.+)$/gm)) {
     (buckets[call] ??= []).push([Number(bound.replace("+Inf", "Infinity")), Number(count)]);
   }

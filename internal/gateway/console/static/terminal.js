@@ -1,5 +1,6 @@
 // A terminal into a fork. It is enough for a shell; `forkyard shell` runs full-screen programs.
-import { call, stream } from "./api.js";
+import { batch, call, newKey, read, stream } from "./api.js";
+import { choose, report } from "./view.js";
 
 const cols = 100, rows = 30, kept = 2000;
 const keys = {
@@ -41,19 +42,40 @@ class Screen {
   }
 }
 
-// openFork forks a snapshot, and destroys the fork when the dialog closes. The time to live covers a closed tab.
-export async function openFork(snapshot, original = snapshot) {
-  const { sandboxes } = await call("Yard/Fork", { snapshot, ttl: "3600s", labels: { console: "terminal" } });
-  const target = { sandbox: sandboxes[0].id };
+// apart takes the inherited labels off, so that what the console makes is no part of a run.
+const apart = (labels = {}) => ({ ...Object.fromEntries(Object.keys(labels).map((name) => [name, ""])), console: "terminal" });
+// The time to live covers a closed tab.
+const ttl = "3600s";
+
+// openRollout forks a sandbox. One that is paused or lost stays so: the fork is of its last acknowledged state.
+export async function openRollout(sandbox) {
+  const isChosen = choose();
+  const { state, labels } = await read("Yard/GetSandbox", { id: sandbox });
+  const snapshot = await call("Yard/TakeSnapshot", { target: { sandbox }, ttl, labels: apart(labels), lastSaved: state !== "LIVE" });
+  try {
+    await openFork(snapshot, sandbox, isChosen);
+  } finally {
+    await call("Yard/DeleteSnapshot", { id: snapshot.id });
+  }
+}
+
+// openFork forks a snapshot, and destroys the fork when the dialog closes, or if something else has been chosen meanwhile.
+export async function openFork(snapshot, original = snapshot.id, isChosen = choose()) {
+  const [{ id }] = (await call("Yard/Fork", { snapshot: snapshot.id, ttl, labels: apart(snapshot.labels) })).sandboxes;
+  if (isChosen()) await new Promise((closed) => showTerminal({ sandbox: id }, original, closed));
+  await batch("Yard/Destroy", id).catch((error) => report(new Error(`The fork ${id} could not be destroyed: ${error.message}`)));
+}
+
+async function showTerminal(target, original, onClose) {
   const [dialog, element] = ["shell", "screen"].map((id) => document.getElementById(id));
   const screen = new Screen(), decoder = new TextDecoder(), closed = new AbortController();
-  const show = (text) => (screen.write(text), screen.draw(element));
-  const report = (error) => show(`\r\n${error.message}\r\n`);
+  const show = (text) => closed.signal.aborted || (screen.write(text), screen.draw(element));
+  const showError = (error) => show(`\r\n${error.message}\r\n`);
 
   let command, typed = Promise.resolve();
   const type = (text) => {
     const data = btoa(String.fromCharCode(...new TextEncoder().encode(text)));
-    typed = typed.then(() => call("Guest/Input", { target, command, data })).catch(report);
+    typed = typed.then(() => call("Guest/Input", { target, command, data })).catch(showError);
   };
   element.onpaste = (event) => type(event.clipboardData.getData("text"));
   element.onkeydown = (event) => {
@@ -66,7 +88,7 @@ export async function openFork(snapshot, original = snapshot) {
   document.getElementById("shell-close").onclick = () => dialog.close();
   dialog.onclose = () => {
     closed.abort();
-    stream("Yard/Destroy", { ids: [target.sandbox] }).next();
+    onClose();
   };
   show("");
   dialog.showModal();
@@ -80,6 +102,6 @@ export async function openFork(snapshot, original = snapshot) {
     }
     dialog.close();
   } catch (error) {
-    report(error);
+    showError(error);
   }
 }

@@ -8,7 +8,20 @@ export function make(name, properties, ...children) {
   return element;
 }
 
-export const report = (error) => ($($("detail").open ? "detail-problem" : "problem").textContent = error.message);
+// report shows the error of a click, until it is dismissed.
+export function report(error) {
+  $("failure-text").textContent = error.message;
+  $("failure").hidden = false;
+  if ($("detail").open) $("detail-problem").textContent = error.message;
+}
+
+let choices = 0;
+// choose begins what may open a dialog. Its result says whether the user has chosen nothing else since.
+export function choose() {
+  const choice = ++choices;
+  return () => choice === choices;
+}
+
 export const button = (text, act, properties = {}) => make("button", { ...properties, onclick: async () => act().catch(report) }, text);
 export const state = (text) => make("span", { className: { live: "", paused: "dim" }[text] ?? "bad" }, text);
 export const count = (n) => Number(n ?? 0).toLocaleString("en");
@@ -21,8 +34,16 @@ export function bytes(n = 0) {
   return `${value.toFixed(value < 10 && power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
 }
 
+// update keeps the children that look the same, with their focus and selection. So all that a handler acts on must be in its markup.
+export function update(parent, ...children) {
+  const old = Map.groupBy(parent.children, (child) => child.outerHTML);
+  const wanted = children.map((child) => old.get(child.outerHTML)?.shift() ?? child);
+  for (const gone of [...old.values()].flat()) gone.remove();
+  wanted.forEach((child, i) => parent.children[i] === child || parent.insertBefore(child, parent.children[i] ?? null));
+}
+
 export function fill(id, heads, rows) {
   const row = (cell, values) => make("tr", {}, ...values.map((value) => make(cell, {}, ...[value].flat())));
   const none = make("tr", {}, make("td", { className: "dim", colSpan: heads.length }, "none"));
-  $(id).replaceChildren(row("th", heads), ...(rows.length ? rows.map((values) => row("td", values)) : [none]));
+  update($(id), row("th", heads), ...(rows.length ? rows.map((values) => row("td", values)) : [none]));
 }
