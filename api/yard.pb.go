@@ -6962,8 +6962,10 @@ type FileInfo struct {
 	// The extended attributes under "user.e2b.", without that prefix.
 	Metadata map[string]string `protobuf:"bytes,8,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Set for a name or a link that is not UTF-8, which then has U+FFFD above.
-	RawName       []byte `protobuf:"bytes,60,opt,name=raw_name,json=rawName,proto3" json:"raw_name,omitempty"`
-	RawLink       []byte `protobuf:"bytes,61,opt,name=raw_link,json=rawLink,proto3" json:"raw_link,omitempty"`
+	RawName []byte `protobuf:"bytes,60,opt,name=raw_name,json=rawName,proto3" json:"raw_name,omitempty"`
+	RawLink []byte `protobuf:"bytes,61,opt,name=raw_link,json=rawLink,proto3" json:"raw_link,omitempty"`
+	// Set for a file with several names, and the same for each of them. A pause or a park may change it.
+	Identity      string `protobuf:"bytes,62,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7066,6 +7068,13 @@ func (x *FileInfo) GetRawLink() []byte {
 		return x.RawLink
 	}
 	return nil
+}
+
+func (x *FileInfo) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
 }
 
 type StatResponse struct {
@@ -7964,7 +7973,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x19\n" +
 	"\braw_from\x18< \x01(\fR\arawFrom\x12\x15\n" +
-	"\x06raw_to\x18= \x01(\fR\x05rawTo\"\xea\x02\n" +
+	"\x06raw_to\x18= \x01(\fR\x05rawTo\"\x86\x03\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x12\n" +
@@ -7975,7 +7984,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04link\x18\a \x01(\tR\x04link\x12?\n" +
 	"\bmetadata\x18\b \x03(\v2#.forkyard.v1.FileInfo.MetadataEntryR\bmetadata\x12\x19\n" +
 	"\braw_name\x18< \x01(\fR\arawName\x12\x19\n" +
-	"\braw_link\x18= \x01(\fR\arawLink\x1a;\n" +
+	"\braw_link\x18= \x01(\fR\arawLink\x12\x1a\n" +
+	"\bidentity\x18> \x01(\tR\bidentity\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +

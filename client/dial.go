@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,8 +17,17 @@ import (
 // Conn is a TCP connection to a port inside a sandbox. It has no deadlines: Close it instead.
 type Conn struct {
 	stream *connect.BidiStreamForClientSimple[api.DialRequest, api.DialResponse]
+	life   context.Context
 	cancel context.CancelFunc
 	addr   net.Addr
+	// closed ends with Close or Abort.
+	closed context.Context
+	close  context.CancelFunc
+	// received is closed at the stream's end, once that is in receiveErr.
+	received   chan *api.DialResponse
+	receiveErr error
+	writing    atomic.Int32
+
 	unread []byte
 	// ended says that the program sends no more.
 	ended bool
@@ -42,14 +52,50 @@ func (s *Sandbox) dial(ctx context.Context, port uint16) (*Conn, error) {
 		cancel()
 		return nil, err
 	}
-	conn := &Conn{stream: stream, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
+	conn := &Conn{stream: stream, life: life, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
+	conn.closed, conn.close = context.WithCancel(life)
+	conn.received = make(chan *api.DialResponse)
 	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port), HalfClose: true}) // if it fails, Receive says why
 	if _, err := stream.Receive(); err != nil {
 		s.noteLoss(err)
 		conn.Abort()
 		return nil, err
 	}
+	go conn.receiveAll()
 	return conn, nil
+}
+
+// receiveAll goes on after Close, to learn when the program has read all. Data for a closed Conn resets it, as in TCP.
+func (c *Conn) receiveAll() {
+	defer close(c.received)
+	for {
+		res, err := c.stream.Receive()
+		if c.receiveErr = err; err != nil {
+			context.AfterFunc(c.closed, c.Abort)
+			return
+		}
+		select {
+		case c.received <- res:
+		case <-c.closed.Done():
+			if len(res.Data) > 0 {
+				c.receiveErr = net.ErrClosed
+				time.AfterFunc(closeGrace, c.Abort)
+				return
+			}
+		}
+	}
+}
+
+func (c *Conn) receive() (*api.DialResponse, error) {
+	select {
+	case res, more := <-c.received:
+		if !more {
+			return nil, c.receiveErr
+		}
+		return res, nil
+	case <-c.closed.Done():
+		return nil, net.ErrClosed
+	}
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -57,7 +103,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 		if c.ended {
 			return 0, io.EOF
 		}
-		res, err := c.stream.Receive()
+		res, err := c.receive()
 		if errors.Is(err, io.EOF) {
 			return 0, io.EOF
 		} else if err != nil {
@@ -71,6 +117,8 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) Write(p []byte) (n int, err error) {
+	c.writing.Add(1)
+	defer c.writing.Add(-1)
 	for n < len(p) {
 		piece := p[n:min(n+writeSize, len(p))]
 		if err := c.stream.Send(&api.DialRequest{Data: piece}); err != nil {
@@ -87,19 +135,29 @@ func (c *Conn) CloseWrite() error { return c.stream.CloseRequest() }
 // Wait is for after Read has returned io.EOF, when the program may still be reading. It returns once all that was
 // written before CloseWrite has been passed on, or nothing more can be.
 func (c *Conn) Wait() error {
-	_, err := c.stream.Receive()
+	_, err := c.receive()
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err
 }
 
-// closeGrace is how long the end of the data has to arrive.
-const closeGrace = time.Second
+const (
+	// closeLinger is how long a program may take to read what was written before Close. It has only closeGrace once it has
+	// sent what nobody will read, or if a Write is still under way.
+	closeLinger = 2 * time.Minute
+	closeGrace  = time.Second
+)
 
-// Close is CloseWrite, and Abort a moment later.
+// Close ends any Read, and returns at once. What was written still arrives while this process lives; CloseWrite and Wait say when.
 func (c *Conn) Close() error {
-	time.AfterFunc(closeGrace, c.Abort)
+	linger := closeLinger
+	if c.writing.Load() > 0 {
+		linger = closeGrace
+	}
+	timer := time.AfterFunc(linger, c.Abort)
+	context.AfterFunc(c.life, func() { timer.Stop() })
+	defer c.close()
 	return c.CloseWrite()
 }
 

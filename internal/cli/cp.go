@@ -45,7 +45,7 @@ func cpCommand() *cobra.Command {
 		case fromID != "" && to == "-":
 			return s.Sandbox(id).Download(ctx, from, s.out)
 		}
-		c := &copier{box: s.Sandbox(id), bar: s.progress("Copying", size)}
+		c := &copier{box: s.Sandbox(id), bar: s.progress("Copying", size), firstNames: map[string]string{}}
 		transfer := c.download
 		if toID != "" {
 			transfer = c.upload
@@ -78,18 +78,31 @@ type copier struct {
 	bar   *progress
 	bytes int
 	jobs  []func(context.Context) error
-	// last sets the times of directories, which putting files in them changes.
-	last    []func() error
-	leftOut []string
+	// firstNames has the name under which each file with several was copied.
+	firstNames map[string]string
+	// links gives those their other names. last then sets the times and modes of directories, the deepest first.
+	links, last []func() error
+	leftOut     []string
+	// topIsNew says that the copy makes its destination. One that exists keeps its mode.
+	topIsNew bool
 }
 
 func (c *copier) run(ctx context.Context) error {
 	c.bar.set(0, c.bytes)
 	err := each(ctx, c.jobs, func(ctx context.Context, job func(context.Context) error) error { return job(ctx) })
-	for ; err == nil && len(c.last) > 0; c.last = c.last[1:] {
-		err = c.last[0]()
+	for steps := slices.Concat(c.links, c.last); err == nil && len(steps) > 0; steps = steps[1:] {
+		err = steps[0]()
 	}
 	return err
+}
+
+// copiedAs returns the name that a file has in the copy, or "" if that is to be this one.
+func (c *copier) copiedAs(identity, name string) string {
+	first := c.firstNames[identity]
+	if first == "" && identity != "" {
+		c.firstNames[identity] = name
+	}
+	return first
 }
 
 func (c *copier) upload(ctx context.Context, from, to string) error {
@@ -101,6 +114,10 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 	if info.GetMode()&syscall.S_IFMT == syscall.S_IFDIR || strings.HasSuffix(to, "/") {
 		top = path.Join(top, path.Join("/", filepath.Base(from))) // ".." goes inside it, as "." does
 	}
+	if top != "." {
+		_, err = c.box.Stat(ctx, to+"/"+top)
+	}
+	c.topIsNew = api.KindOf(err) == api.NotFound
 	if from, err = filepath.EvalSymlinks(from); err != nil {
 		return err
 	}
@@ -116,11 +133,12 @@ func (c *copier) upload(ctx context.Context, from, to string) error {
 }
 
 func (c *copier) addLocal(add client.AddFunc, name, local string, info fs.FileInfo, isTop bool) (err error) {
-	h := &tar.Header{Name: name, Mode: int64(info.Sys().(*syscall.Stat_t).Mode & 0o7777), ModTime: info.ModTime()}
+	st := info.Sys().(*syscall.Stat_t)
+	h := &tar.Header{Name: name, Mode: int64(st.Mode & 0o7777), ModTime: info.ModTime()}
 	var content io.Reader
 	switch {
 	case info.IsDir():
-		if h.Typeflag = tar.TypeDir; isTop {
+		if h.Typeflag = tar.TypeDir; isTop && !c.topIsNew {
 			h.Mode = 0o755 // which changes no destination that exists
 		}
 	case info.Mode()&fs.ModeSymlink != 0:
@@ -129,6 +147,12 @@ func (c *copier) addLocal(add client.AddFunc, name, local string, info fs.FileIn
 			return err
 		}
 	case info.Mode().IsRegular():
+		if st.Nlink > 1 {
+			if h.Linkname = c.copiedAs(fmt.Sprint(st.Dev, st.Ino), name); h.Linkname != "" {
+				h.Typeflag = tar.TypeLink
+				break
+			}
+		}
 		f, err := os.Open(local)
 		if err != nil {
 			return err
@@ -174,6 +198,8 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 	} else if info.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		dir, name = to, "."
 	}
+	_, err = os.Lstat(filepath.Join(dir, name))
+	c.topIsNew = errors.Is(err, fs.ErrNotExist)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
@@ -193,10 +219,22 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 // Beneath the top of the copy it replaces what has the name, which may be a link from an earlier copy.
 func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, info *api.FileInfo, depth int) error {
 	perm, beneath := fs.FileMode(info.Mode).Perm(), depth > 0
+	if info.Mode&syscall.S_ISVTX != 0 { // setuid and setgid would lend a sandbox's program our rights
+		perm |= fs.ModeSticky
+	}
+	finish := func() error {
+		if err := keepTime(root, local, info); err != nil || !beneath && !c.topIsNew {
+			return err
+		}
+		if err := root.Chmod(local, perm); !errors.Is(err, fs.ErrPermission) { // as in keepTime
+			return err
+		}
+		return nil
+	}
 	switch info.Mode & syscall.S_IFMT {
 	case syscall.S_IFLNK:
 		if !staysInside(info.ExactLink(), depth-1) {
-			c.leftOut = append(c.leftOut, remote)
+			c.leftOut = append(c.leftOut, path.Clean(remote))
 			return nil
 		}
 		_ = root.Remove(local)
@@ -205,13 +243,20 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 		}
 		return setTime(root, local, info, unix.AT_SYMLINK_NOFOLLOW)
 	case syscall.S_IFREG:
+		if first := c.copiedAs(info.Identity, local); first != "" {
+			c.links = append(c.links, func() error {
+				removeFile(root, local)
+				return root.Link(first, local)
+			})
+			return nil
+		}
 		c.bytes += int(info.Size)
 		c.jobs = append(c.jobs, func(ctx context.Context) error {
 			f := &lateFile{open: sync.OnceValues(func() (*os.File, error) {
 				if beneath {
 					removeFile(root, local)
 				}
-				return root.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm)
+				return root.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm.Perm())
 			})}
 			if err := c.box.Download(ctx, remote, io.MultiWriter(f, c.bar)); err != nil {
 				return err // which ends the program
@@ -219,25 +264,26 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 			if err := f.Close(); err != nil {
 				return err
 			}
-			return keepTime(root, local, info)
+			return finish()
 		})
 	case syscall.S_IFDIR:
 		if beneath {
 			removeFile(root, local)
+			_ = root.Chmod(local, perm|0o700) // an earlier copy may have left it read-only
 		}
-		if err := root.MkdirAll(local, perm|0o700); err != nil {
+		if err := root.MkdirAll(local, perm.Perm()|0o700); err != nil {
 			return err
 		}
-		c.last = append(c.last, func() error { return keepTime(root, local, info) })
 		entries, err := c.box.ListDir(ctx, remote)
 		if err != nil {
 			return err
 		}
-		for _, entry := range entries {
-			if err := c.list(ctx, root, path.Join(remote, entry.ExactName()), filepath.Join(local, entry.ExactName()), entry, depth+1); err != nil {
+		for _, entry := range entries { // remote is not cleaned, as ".." may follow a link
+			if err := c.list(ctx, root, strings.TrimSuffix(remote, "/")+"/"+entry.ExactName(), filepath.Join(local, entry.ExactName()), entry, depth+1); err != nil {
 				return err
 			}
 		}
+		c.last = append(c.last, finish)
 	}
 	return nil
 }

@@ -149,6 +149,9 @@ func debugCommand() *cobra.Command {
 	// Off, as forks would pile up. Turn it on to look at what the command left. Nothing was measured. It has no journal entry.
 	keep := cmd.Flags().Bool("keep", false, "keep the fork afterwards")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		if err := s.expandGrafts(ctx, options().Grafts); err != nil {
+			return err
+		}
 		o := options()
 		if !*keep {
 			o.TTL = cmp.Or(o.TTL, 24*time.Hour) // in case this process is killed

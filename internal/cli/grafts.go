@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"strings"
 
@@ -24,4 +25,16 @@ func graftFlags(cmd *cobra.Command, grafts *[]*api.Graft) {
 	}
 	add("files", "", "takes what is at that path from another snapshot, with no copy")
 	add("mount", "/", "puts another snapshot's whole tree at that path, with no copy")
+}
+
+// expandGrafts completes the ids in those flags.
+func (s *session) expandGrafts(ctx context.Context, grafts []*api.Graft) error {
+	for _, graft := range grafts {
+		id, err := s.expandID(ctx, graft.GetSnapshot())
+		if err != nil {
+			return err
+		}
+		graft.Source = &api.Graft_Snapshot{Snapshot: id}
+	}
+	return nil
 }

@@ -31,6 +31,9 @@ func createCommand() *cobra.Command {
 	// Nothing was measured. journal/image-builds.md has how a wrong guess here changes a reward.
 	start := cmd.Flags().Bool("start", false, "run the image's ENTRYPOINT and CMD in the background, as docker run -d does")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		if err := s.expandGrafts(ctx, options().Grafts); err != nil {
+			return err
+		}
 		box, err := s.Create(ctx, append(args, image.BaseName)[0], options())
 		if api.KindOf(err) == api.NotFound {
 			return fmt.Errorf("%w; `forkyard image import` adds images", err)

@@ -40,6 +40,9 @@ func forkCommand() *cobra.Command {
 	n := cmd.Flags().IntP("count", "n", 1, "how many: all of them start, or none")
 	options := startFlags(cmd)
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		if err := s.expandGrafts(ctx, options().Grafts); err != nil {
+			return err
+		}
 		bar := s.progress("Forking", nil)
 		children, err := s.fork(ctx, args[0], *n, options())
 		if bar.stop(); err != nil {

@@ -186,6 +186,9 @@ func (in *importer) add(ctx context.Context, h *tar.Header, body io.Reader) erro
 		}
 		return nil
 	}
+	if in.tree.isIdleWhiteout(h.Name) {
+		return nil
+	}
 	dir, name, err := in.tree.parentOf(h.Name, true)
 	switch {
 	case err != nil:

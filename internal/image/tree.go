@@ -167,6 +167,28 @@ func (t *tree) linkTarget(target string) (*inode, error) {
 	return n, nil
 }
 
+// isIdleWhiteout reports whether a layer's entry is AUFS's own, or a whiteout beneath what is gone or this layer has replaced.
+func (t *tree) isIdleWhiteout(entry string) bool {
+	way, name := path.Split(path.Clean(strings.TrimLeft(entry, "/")))
+	if t.layer == 0 || strings.HasPrefix(way, "../") {
+		return false
+	}
+	if strings.HasPrefix(way+name, whiteoutPrefix+whiteoutPrefix) && way+name != opaqueMarker {
+		return true
+	}
+	if way == "" || !strings.HasPrefix(name, whiteoutPrefix) {
+		return false
+	}
+	dir := t.root
+	for part := range strings.SplitSeq(path.Clean(way), "/") {
+		c := dir.children[part]
+		if dir = c.inode; !dir.isDir() {
+			return dir == nil || c.layer == t.layer
+		}
+	}
+	return false
+}
+
 // whiteout removes what lower layers have at and under a name.
 func (t *tree) whiteout(dir *inode, name string) {
 	if c := dir.children[name]; c.layer < t.layer {

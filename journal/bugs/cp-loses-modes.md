@@ -6,6 +6,8 @@
 
 **Cause.** It tracks no inodes, and never calls `chmod`. It cleans the paths of a directory's entries.
 
-**Fix.** None yet. Joining those paths with a plain `/` cures the wrong directory.
+**Fix.** A listing says which names are one file, and both directions link them. What a copy makes gets its source's mode, but on the client's machine no setuid or setgid bit. Paths are joined with a plain `/`.
 
-**Test.** `test_cp_keeps_modes_and_hard_links`, in `bugs/test_open_in_connectors.py`, which is expected to fail.
+**Test.** `test_cp_keeps_modes_and_hard_links`, in `bugs/test_open_in_connectors.py`.
+
+**Cost.** A host of afa1f0ce tells no names apart, so its hard links still come out as copies.

@@ -6,6 +6,6 @@
 
 **Cause.** The child's parent is the temporary snapshot that `fork` has deleted. `graftFlags` never calls `expandID`.
 
-**Status.** No fix has been tried.
+**Fix.** `--files` and `--mount` take the beginning of an id. `diff` is open: keeping that snapshot would leave one behind for each `fork`.
 
-**Test.** `test_diff_works_for_a_fork_of_a_sandbox` and `test_files_takes_the_beginning_of_an_id`, expected to fail under `make known`.
+**Test.** `test_diff_works_for_a_fork_of_a_sandbox` and `test_files_takes_the_beginning_of_an_id`. The first is expected to fail under `make known`.

@@ -6,6 +6,8 @@
 
 **Cause.** An import resolves a whiteout's parent as it does a file's, following links and making directories.
 
-**Fix.** None yet.
+**Fix.** A whiteout is passed over if its way leads through a name that is gone, or that its own layer has made no directory. So are AUFS's own entries.
 
-**Test.** `test_a_whiteout_follows_no_link_of_its_own_layer`, in `bugs/test_open_in_connectors.py`, which is expected to fail.
+**Test.** `test_a_whiteout_follows_no_link_of_its_own_layer`, in `bugs/test_open_in_connectors.py`.
+
+**Cost.** None is known.

@@ -5,14 +5,10 @@ package bugs
 import (
 	"testing"
 
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
 func TestCloseDeliversWhatWriteHasAccepted(t *testing.T) {
-	if knownbug.Shows(t, "CX-17", `the program got \d+ bytes`) {
-		return
-	}
 	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
 	box := must(c.Create(ctx, "base"))(t)
 	check(t, box.Write(ctx, "/read.py", []byte(`import contextlib, socket, time

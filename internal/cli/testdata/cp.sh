@@ -50,6 +50,16 @@ echo mine >mine
 fails 1 "no such file" forkyard cp "$box:/dangling" mine
 is "$(cat mine)" mine
 
+# CX-13: ".." after a link means what it does in the sandbox, and modes and hard links go both ways.
+forkyard exec "$box" -- 'mkdir -p /v2/{bin,cx} /cx; ln -s v2/bin /current; echo right >/v2/cx/f; echo wrong >/cx/f'
+forkyard cp "$box:/current/../cx" dotted
+is "$(cat dotted/f)" right
+ln dotted/f dotted/g
+chmod 700 dotted
+forkyard cp dotted "$box:/twins"
+forkyard cp "$box:/twins" twins
+is "$(stat -c %a twins) $(stat -c %h twins/g)" "700 2"
+
 # Links keep their own times, and any time comes out as it was.
 forkyard exec "$box" -- 'mkdir /timed; cd /timed; touch -d @10000000000 late; ln -s late link; touch -h -d @1000000000 link'
 forkyard cp "$box:/timed" timed

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"math"
@@ -171,7 +172,9 @@ func (root Root) describeFile(fd int, name string) (*api.FileInfo, error) {
 	}
 	info.Name, info.RawName = shownName(name)
 	if st.Mode&unix.S_IFMT == unix.S_IFREG {
-		info.Metadata = metadataOf(fd, name)
+		if info.Metadata = metadataOf(fd, name); st.Nlink > 1 {
+			info.Identity = fmt.Sprint(st.Dev, st.Ino, st.Size, st.Mtim, st.Ctim)
+		}
 	}
 	if st.Mode&unix.S_IFMT == unix.S_IFLNK {
 		target := make([]byte, unix.PathMax)

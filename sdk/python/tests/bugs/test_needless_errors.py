@@ -16,7 +16,6 @@ def test_diff_works_for_a_fork_of_a_sandbox(cluster):
     expect("diff", cluster.cli("diff", child).stderr, "")
 
 
-@pytest.mark.bug("CX-16", "--files: .*not found")
 def test_files_takes_the_beginning_of_an_id(cluster):
     saved = cluster.start().create("base").snapshot()
     expect("--files", cluster.cli("create", "--files", "/opt=" + saved.id[:10]).stderr, "")

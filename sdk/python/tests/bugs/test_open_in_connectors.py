@@ -57,7 +57,6 @@ def test_a_snapshot_is_started_through_e2b_with_no_registry(cluster):
         e2b.Sandbox.create(e2b.Sandbox.create().create_snapshot().snapshot_id)
 
 
-@pytest.mark.bug("CX-13", "the copy's modes and links")
 def test_cp_keeps_modes_and_hard_links(yard, tmp_path):
     box, copy = yard.create("base"), tmp_path / "copy"
     box.exec("mkdir -m 700 /t; mkdir -m 1777 /t/tmp; touch /t/a; ln /t/a /t/b")
@@ -74,7 +73,6 @@ def test_a_download_keeps_hard_links(yard, tmp_path):
     expect("the download's links", (tmp_path / "a").stat().st_nlink, 2)
 
 
-@pytest.mark.bug("CX-15", "in the link's target")
 def test_a_whiteout_follows_no_link_of_its_own_layer(yard, tmp_path):
     lower = layer({"name": "old/x"}, {"name": "new/x"})
     upper = layer({"name": "old", "type": tarfile.SYMTYPE, "linkname": "new"}, {"name": "old/.wh.x"})
