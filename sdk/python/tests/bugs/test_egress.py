@@ -134,5 +134,5 @@ held = [socket.socket() for _ in range(%d)]
 print(sum(s.connect_ex(({SERVER!r}, 80)) == 0 for s in held))
 """
     for _ in range(8):
-        begin(yard.create("base", network=True), program % 200 + "midway()")
+        begin(yard.create("base", network=True), program % 192 + "midway()")  # together, all that they may have
     expect("a bystander's 15 connections", run(yard.create("base", network=True), program % 15), "15", "excused")
