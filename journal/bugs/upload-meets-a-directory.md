@@ -7,6 +7,6 @@
 **Cause.** The mode 755 stands for "leave it alone" in every directory of an archive, and only `REPLACE` removes a directory (`files/unpack.go`).
 
 **Fix.** A directory beneath the destination takes its entry's mode, unless it is like `/tmp`, and the destination is opened to its owner.
-One that has a file's name is replaced, if the sandbox has made or changed it. The destination itself, the image's own directories, and all under `FOLLOW` stay, as for `docker cp`.
+One that has a file's name is replaced, if the sandbox has made or changed it. The destination itself, the image's own directories, and all under `FOLLOW` or `keep_owners` stay, as for `docker cp`.
 
 **Test.** `TestArchives`, and `test_an_upload_opens_a_directory_that_the_rollout_has_closed`, which was an expected failure.

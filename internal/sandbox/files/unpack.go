@@ -293,7 +293,8 @@ func (u *unpacker) put(ctx context.Context, name string, h *tar.Header, content 
 }
 
 // replacing calls create, which fails if the name is taken, and calls it again once that is free. Writing to what
-// has the name could reach another file, by a link of either kind. Beneath the destination, a directory that the sandbox has made or changed goes too.
+// has the name could reach another file, by a link of either kind. Beneath the destination, a directory that the sandbox has made or changed goes too,
+// but not for docker cp, which keeps owners.
 func (u *unpacker) replacing(dir int, base string, isBeneath bool, create func() error) error {
 	err := create()
 	if !errors.Is(err, unix.EEXIST) {
@@ -303,7 +304,7 @@ func (u *unpacker) replacing(dir int, base string, isBeneath bool, create func()
 	if unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
 		clear(u.dirs) // some may have been reached through it
 	}
-	if err = unix.Unlinkat(dir, base, 0); errors.Is(err, unix.EISDIR) && (u.replacesAll() || isBeneath && !u.follows(&st)) {
+	if err = unix.Unlinkat(dir, base, 0); errors.Is(err, unix.EISDIR) && (u.replacesAll() || isBeneath && !u.KeepOwners && !u.follows(&st)) {
 		err = removeAll(dir, base, 0)
 	}
 	if err != nil && !errors.Is(err, unix.ENOENT) {
