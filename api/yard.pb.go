@@ -6047,8 +6047,10 @@ type InputRequest struct {
 	Close   bool                   `protobuf:"varint,4,opt,name=close,proto3" json:"close,omitempty"`
 	// For input that may be sent again in other pieces: how many bytes precede these, and their CRC-32. A piece with no data marks the
 	// end. What the command has had is passed over, or is ALREADY_EXISTS if it differs.
-	Offset        *uint64 `protobuf:"varint,5,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
-	Checksum      uint32  `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Offset   *uint64 `protobuf:"varint,5,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	Checksum uint32  `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// For a retry: for how many microseconds faults have held this call up. From a second on, the command is INTERRUPTED.
+	HeldUs        int64 `protobuf:"varint,20,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6121,6 +6123,13 @@ func (x *InputRequest) GetOffset() uint64 {
 func (x *InputRequest) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *InputRequest) GetHeldUs() int64 {
+	if x != nil {
+		return x.HeldUs
 	}
 	return 0
 }
@@ -7885,14 +7894,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12\x14\n" +
 	"\x05begun\x18\x06 \x01(\bR\x05begun\x12\x10\n" +
 	"\x03cut\x18\x1b \x01(\bR\x03cut\x12\x14\n" +
-	"\x05leave\x18\x1c \x01(\bR\x05leave\"\xc3\x01\n" +
+	"\x05leave\x18\x1c \x01(\bR\x05leave\"\xdc\x01\n" +
 	"\fInputRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05close\x18\x04 \x01(\bR\x05close\x12\x1b\n" +
 	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\rR\bchecksumB\t\n" +
+	"\bchecksum\x18\x06 \x01(\rR\bchecksum\x12\x17\n" +
+	"\aheld_us\x18\x14 \x01(\x03R\x06heldUsB\t\n" +
 	"\a_offset\"\x84\x01\n" +
 	"\rSignalRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +

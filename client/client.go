@@ -181,8 +181,15 @@ func Call[Req, Res any](ctx context.Context, c *Client, method func(context.Cont
 		changes = true
 	}
 	req, tries := withKey(req), 0
+	heldSince := time.Now()
 	err := c.retry(ctx, func(func()) (err error) {
+		if input, ok := any(req).(*api.InputRequest); ok && tries > 0 {
+			input.HeldUs = time.Since(heldSince).Microseconds()
+		}
 		res, err = method(ctx, req)
+		if failure := api.FailureOf(err); failure.GetOnHold() || failure.GetOwn() {
+			heldSince = time.Now().Add(max(failure.RetryAfter.AsDuration(), lastBackoff))
+		}
 		if tries++; tries > 1 && changes && api.KindOf(err) == api.Refused {
 			return api.Errorf(api.Unavailable, "an earlier try may have been carried out, and now %s", api.FailureOf(err).Message)
 		}

@@ -30,6 +30,7 @@ type Output struct {
 	Stdout, Stderr io.Writer
 	Started        func(*api.Started)
 	// Leaves says that if the call ends before the command, nobody will come back for the rest. The command then need not wait for that.
+	// So it is after ctx has ended, in any case.
 	Leaves bool
 }
 
@@ -99,7 +100,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
 	var started *api.Started
-	tries := 0
+	tries, cutByFault := 0, false
 	err := s.client.retry(ctx, func(progressed func()) error {
 		tries++
 		stream, err := open(stdout.offset, stderr.offset, started)
@@ -116,6 +117,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 				if started == nil && out.Started != nil {
 					out.Started(e.Started)
 				}
+				cutByFault = cutByFault || tries > 1 && e.Started.Cut && !started.GetCut()
 				started = e.Started
 				stdout.offset, stderr.offset = max(stdout.offset, started.StdoutOffset), max(stderr.offset, started.StderrOffset)
 			case *api.ExecEvent_Stdout:
@@ -145,7 +147,11 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 		return err
 	})
 	s.noteLoss(err)
-	if out.Leaves && started != nil && result.Exit == nil && api.FailureOf(err).GetExit() == nil {
+	if failure := api.FailureOf(err); cutByFault && failure.GetKind() == api.LimitExceeded {
+		failure.Kind, failure.Message = api.Interrupted, failure.Message+", and a fault kept this caller from that"
+		err = failure.Err()
+	}
+	if (out.Leaves || ctx.Err() != nil && !background) && started != nil && result.Exit == nil && api.FailureOf(err).GetExit() == nil {
 		go s.leave(context.WithoutCancel(ctx), target, started.Command)
 	}
 	result.Stdout, result.Stderr = stdout.kept.Bytes(), stderr.kept.Bytes()

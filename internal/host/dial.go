@@ -5,11 +5,15 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/hostend"
+	"github.com/forkyard/forkyard/internal/wire"
 )
 
 type dialStream = connect.BidiStream[api.DialRequest, api.DialResponse]
@@ -28,6 +32,11 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 		if err != nil {
 			return err
 		}
+		conn = &forwarded{Conn: conn, beforeClose: sync.OnceFunc(func() {
+			if gatewayIsGone(ctx) {
+				in.Sandbox.Commands().Harm("a connection to one of its ports was cut with its gateway")
+			}
+		})}
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 		passed := make(chan struct{}, 1)
@@ -48,6 +57,32 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 		return nil
 	})
 	return err
+}
+
+// A forwarded is a connection whose end is looked into before its program can notice that.
+type forwarded struct {
+	net.Conn
+	beforeClose func()
+}
+
+func (f *forwarded) Close() error {
+	f.beforeClose()
+	return f.Conn.Close()
+}
+
+func (f *forwarded) CloseWrite() error { return f.Conn.(interface{ CloseWrite() error }).CloseWrite() }
+
+// gatewayIsGone tells a call whose whole connection has ended from one that its caller has cancelled.
+func gatewayIsGone(ctx context.Context) (gone bool) {
+	socket := wire.PeerSocket(ctx)
+	if socket == nil {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { gone = hostend.Poll(int(fd), unix.POLLRDHUP) != 0 })
+	}
+	return gone || err != nil
 }
 
 // passToPort copies what the caller sends. It signals passed for each piece, and closes it at the end.

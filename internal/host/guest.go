@@ -123,16 +123,28 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		end.Timing.QueueUs += queued.Microseconds()
 		if req.Snapshot && err == nil {
 			target := &api.Target{Sandbox: req.Target.Sandbox, Generation: in.began.Generation}
-			if target.Key, err = in.Commands().SnapshotKey(req.Target.Key); err != nil {
-				return err
+			if target.Key, err = in.Commands().SnapshotKey(req.Target.Key); err == nil {
+				end.Snapshot, err = g.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: target})
 			}
-			if end.Snapshot, err = g.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: target}); err != nil {
-				return err
+			if err != nil {
+				return withoutSnapshot(end, err)
 			}
 		}
 		return errors.Join(send(exit), err)
 	})
 	return err
+}
+
+// withoutSnapshot is the error of a command whose snapshot has failed. An interruption comes first, as no later call would tell of it.
+func withoutSnapshot(end *api.Exit, err error) error {
+	if !end.GetStalled().GetInterrupted() {
+		return err
+	}
+	failure := api.FailureOf(err)
+	if failure.Kind == api.Moved {
+		failure.Kind = api.Unavailable
+	}
+	return api.Verdict(end, failure)
 }
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {

@@ -70,6 +70,7 @@ type Runtime interface {
 	DropUnusedShared()
 	Health() *health.Monitor
 	MostMemory() uint64
+	NoteCutOff(since time.Time)
 	PagedFrom(pack.ID) []string
 	ResetConnections()
 	SavedLog(context.Context, snapshot.Root) (*api.CommandLog, error)

@@ -70,7 +70,7 @@ func (h *Host) snapshotRefusal() error {
 func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (res *api.Snapshot, err error) {
 	began := time.Now()
 	id := ledger.DeriveID(req.Target.GetSandbox(), req.Target.GetKey())
-	err = h.withRunning(ctx, req.Target, func(b *box, in *instance) error {
+	err = h.withCaughtUp(ctx, req.Target, func(b *box, in *instance) error {
 		if b.record.Line == id { // a retry
 			return ledger.ErrConflict
 		}
@@ -102,6 +102,26 @@ func (h *Host) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (
 		return snap.API(), nil
 	}
 	return res, err
+}
+
+// withCaughtUp is withRunning once the sandbox's jobs have had the time that they are owed. That wait holds up no pause.
+func (h *Host) withCaughtUp(ctx context.Context, target *api.Target, fn func(*box, *instance) error) error {
+	for {
+		var behind *instance
+		err := h.withRunning(ctx, target, func(b *box, in *instance) error {
+			if in.Sandbox == nil || !in.Sandbox.Commands().Owes() {
+				return fn(b, in)
+			}
+			behind = in
+			return nil
+		})
+		if err != nil || behind == nil {
+			return err
+		}
+		if err := behind.CatchUp(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func (h *Host) snapshotLocked(ctx context.Context, b *box, in *instance, snap *ledger.Snapshot, timing *api.Timing) error {

@@ -13,6 +13,9 @@ func (h *Host) reportStalls() {
 	var reopened func() // nil while the fence is open
 	for lastOpen := time.Now(); sleep(h.life, stall.Interval); {
 		stalls.Beat()
+		if h.cutOff() && reopened == nil {
+			h.runtime.NoteCutOff(lastOpen)
+		}
 		switch open := h.given.Fence.Open(); {
 		case !open && reopened == nil:
 			reopened = stalls.BeginAt(lastOpen, stall.Fence, "its host could not reach etcd, and froze its sandboxes")

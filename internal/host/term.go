@@ -28,6 +28,8 @@ type term struct {
 	mu sync.Mutex
 	// renewed is when the last renewal that etcd granted was sent.
 	renewed warden.Instant
+	// extended is the same for the store.
+	extended warden.Instant
 }
 
 // beginTerm is for a host that sent its registration at sent.
@@ -47,6 +49,13 @@ func (h *Host) sinceRenewal() time.Duration {
 	h.term.mu.Lock()
 	defer h.term.mu.Unlock()
 	return time.Duration(warden.Now() - h.term.renewed)
+}
+
+// cutOff reports whether neither etcd nor the store answers, though each has had its time.
+func (h *Host) cutOff() bool {
+	h.term.mu.Lock()
+	defer h.term.mu.Unlock()
+	return time.Duration(warden.Now()-max(h.term.renewed, h.term.extended)) > 2*ledger.RenewInterval
 }
 
 // withoutEtcd reports whether only the store can be keeping the fence open.
@@ -111,6 +120,9 @@ func (h *Host) extendOnce() {
 		if err := h.given.Fence.Extend(sent, min(h.self.Term, ledger.DefaultTerm)); err != nil {
 			h.die(fmt.Errorf("fence: %w", err))
 		}
+		h.term.mu.Lock()
+		defer h.term.mu.Unlock()
+		h.term.extended = max(h.term.extended, sent)
 	}
 }
 

@@ -1,12 +1,11 @@
 package sandbox
 
 import (
-	"slices"
+	"context"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -69,10 +68,14 @@ func (j *jobs) reviewStandstill() {
 			sessions = append(sessions, session)
 		}
 	}
-	awaited, ended := s.commands.RanSince(since, func(session uint32) bool { return live[session] })
+	stopped := since.Add(stall.LeastSilence) // until then the daemon may have been at work
+	awaited, ended := s.commands.RanSince(stopped, func(session uint32) bool { return live[session] })
 	sessions = append(sessions, ended...)
-	// If it was not for us, init has run to reap a job that is gone.
-	if activity.LastCall.Before(since) && !s.is(starting) && !awaited && ended == nil && ran(r.jail.PID()) {
+	// If it was not for us, init has run to reap a job. The table marks that too, but only once it has heard.
+	if !activity.LastCall.Before(since) {
+		ran = process.RanSince(stopped)
+	}
+	if !s.is(starting) && !awaited && ended == nil && ran(r.jail.PID()) {
 		sessions = append(sessions, 0)
 	}
 	s.commands.MarkHeldUp(since, sessions)
@@ -90,13 +93,15 @@ func (r *run) threads() map[int]uint32 {
 	return sessions
 }
 
-// reviewDisplacement is for a sandbox that is being resumed. One who was waiting for a command has had it back as soon as could be.
-func (j *jobs) reviewDisplacement(away time.Duration, table *command.CommandTable) {
+// CatchUp waits for jobs that have stood still unknown to their caller, as each call on commands or files does by itself.
+func (s *Sandbox) CatchUp(ctx context.Context) error { return s.call(ctx, s.commands.CatchUp) }
+
+// reviewDisplacement is for a sandbox that is being resumed.
+func (j *jobs) reviewDisplacement(away time.Duration, _ any) {
 	s := j.sandbox
 	due := j.agenda.GetDueNs()
 	hadWork := s.services.Open() || len(j.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.clock.now()) < away
-	awaited := slices.ContainsFunc(table.GetCommands(), func(c *command.CommandState) bool { return c.Exit == nil && c.Awaited && !c.Background })
-	if away > stall.Tolerated && hadWork && !awaited && !s.spec.GetStillBetweenCalls() {
+	if away > stall.Tolerated && hadWork && !s.spec.GetStillBetweenCalls() {
 		s.commands.Owe(away)
 	}
 }

@@ -54,6 +54,25 @@ func (rt *Runtime) TakeOverFreeze() (release func()) {
 	}
 }
 
+// NoteCutOff says that the host has reached nobody since then. Sandboxes that talk with the outside are taken to have waited for that.
+func (rt *Runtime) NoteCutOff(since time.Time) {
+	outage := stall.Outage{Since: since, Cause: stall.Silence, Reason: "its host was cut off from the network"}
+	for _, s := range rt.list() {
+		r := s.current()
+		if !s.services.Waiting() && (r == nil || r.jail.Network().Connections() == 0) {
+			continue
+		}
+		if s.stalls.Await(outage, since, time.Now()); s.stalls.InterruptionSince(since) == "" {
+			continue
+		}
+		sessions := []uint32{0}
+		if r != nil {
+			sessions = slices.Collect(maps.Values(r.threads()))
+		}
+		s.commands.MarkHeldUp(since, sessions)
+	}
+}
+
 // hideFreeze runs each thaw of r's jail. What cannot be hidden of a fault interrupts, however short that was.
 func (j *jobs) hideFreeze(r *run, thaw func()) {
 	s := j.sandbox

@@ -39,6 +39,7 @@ func (rt *Runtime) newServiceHost() *service.Host {
 type forServices struct{ *Sandbox }
 
 func (s forServices) StopDeadlines(d time.Duration) {
+	s.commands.NoteResent(d)
 	time.AfterFunc(d, s.stalls.Begin(stall.Pause, "a request to a service is being sent again"))
 }
 

@@ -39,6 +39,8 @@ type freeze struct {
 	resetMarks []*command.Mark
 	// filesErr waits for draft, whose refusals say more.
 	filesErr error
+	// filesTook is how long readAll has needed for the files.
+	filesTook time.Duration
 }
 
 // freeze stops r's threads. askedIdle says that the caller has just called Idle, with the commands held.
@@ -106,7 +108,9 @@ func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOp
 	var files sync.WaitGroup
 	files.Go(func() {
 		defer panics.Recover(func(cause error) { f.filesErr = cause })
+		began := time.Now()
 		f.at.tree, f.filesErr = f.sandbox.Disks.main.Capture(ctx, f.sink)
+		f.filesTook = time.Since(began)
 	})
 	err = f.readProcesses(ctx, how)
 	files.Wait()
@@ -186,10 +190,21 @@ func (f *freeze) kill(ctx context.Context, tried *Capture) (c *Capture, err erro
 	s.Disks.main.Reserve(highestUnlinked)
 	frozen.Kill()
 	s.launcher.retire(r)
+	f.hideStop()
 	if c != nil {
 		c.Stopped = time.Since(f.began)
 	}
 	return c, err
+}
+
+// hideStop puts the clocks of processes that have been killed back to when they stopped, as a resume does.
+func (f *freeze) hideStop() {
+	s := f.sandbox
+	lost := (s.clock.read().Monotonic - f.at.clocks.Monotonic).Truncate(process.ClockTick)
+	s.launcher.noteRewind(lost)
+	if f.pending.NextTimer == 0 {
+		f.agenda.DueNs = s.clock.now()
+	}
 }
 
 // consume completes at with what can be read only by taking it from the processes. It returns what replaces draft, which may be nil.

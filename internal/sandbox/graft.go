@@ -34,6 +34,9 @@ func Graft(ctx context.Context, r snapshot.Reader, sink pack.Sink, onto snapshot
 		state.Disk.graft(g.files.DataBytes() - manifest.Files.DataBytes())
 		manifest.State, err = proto.MarshalOptions{Deterministic: true}.Marshal(state)
 	}
+	if err == nil {
+		err = inheritMarks(ctx, r, manifest, state, sources)
+	}
 	if errors.Is(err, snapshot.ErrBadGraft) {
 		err = api.Errorf(api.Invalid, "%v", err)
 	}

@@ -26,6 +26,18 @@ def wait(): c.send(b"x"); s.recv(1)`,
 def wait():
     c = socket.socket(); c.setblocking(False); c.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 1)
     c.connect_ex(("192.0.2.1", 80)); select.select([], [c], [])`,
+	// RD-21.
+	"DeferredAccept": `
+l = socket.create_server(("127.0.0.1", 0)); l.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 3)
+def wait():
+    with socket.create_connection(l.getsockname()): l.accept()`,
+	"KeepAlive": `
+l = socket.create_server(("127.0.0.1", 0))
+def wait():
+    c = socket.create_connection(l.getsockname()); c.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    c.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 3)
+    with l.accept()[0] as s: s.setsockopt(socket.IPPROTO_TCP, socket.TCP_LINGER2, 1)
+    p = select.poll(); p.register(c, 0); p.poll()`,
 	"Terminal": `
 m, s = os.openpty(); t = termios.tcgetattr(s); t[3] = 0; t[6][termios.VMIN] = 0; t[6][termios.VTIME] = 10
 termios.tcsetattr(s, termios.TCSANOW, t)

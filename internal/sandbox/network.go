@@ -21,6 +21,9 @@ func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err err
 		return nil, api.Errorf(api.Invalid, "there is no port %d", port)
 	}
 	err = s.call(ctx, func(ctx context.Context) error {
+		if err := s.commands.CatchUp(ctx); err != nil {
+			return err
+		}
 		var j *jail.Jail
 		if err := s.inside(ctx, func(r *run) error { j = r.jail; return nil }); err != nil {
 			return err

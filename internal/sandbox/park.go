@@ -9,6 +9,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
@@ -30,6 +31,7 @@ type parking struct {
 	// These change only under the whole gate.
 	image     *process.Image // what to wake from; its packs are held
 	keptImage budget.Kept    // the daemon's memory in it
+	stopped   time.Duration  // for how long the last park stopped it, if that was called off
 
 	// Sandbox.mu guards these.
 	wakes     int         // the callers that wait for it to wake
@@ -94,18 +96,23 @@ func (p *parking) park(ctx context.Context, atLeast time.Duration) (bool, error)
 		return false, nil
 	}
 	var askedAt time.Time
+	began, due := time.Now(), next
 	confirm := func(nextTimer time.Duration) bool {
 		askedAt = time.Now()
-		if r.jail.Network().Connections() > 0 {
+		if connected = r.jail.Network().Connections() > 0; connected {
 			next = 0
 		} else if next > 0 {
 			next = nextTimer
 		}
-		return still || next >= atLeast
+		return still || next >= atLeast || !connected && time.Since(began) > stall.Tolerated // only a wake can hide so long a stop
 	}
+	p.stopped = 0
 	take := p.takePark(r, atLeast > 0, confirm)
 	if _, err := s.captures.captureStaying(ctx, s.Resources.PrivateBytes()+s.OffloadedBytes(), take); err != nil || !s.Parked() {
 		s.commands.StartPipes() // a capture that was refused has not
+		if calledOff := atLeast > 0 && !still && (err == nil || ctx.Err() != nil); calledOff && p.stopped-due > stall.Tolerated {
+			s.commands.Harm("a timer of its own fell due during a slow park, which was called off")
+		}
 		return false, err
 	}
 	running := s.stalls.Charging()
@@ -139,7 +146,7 @@ func (p *parking) parkRun(ctx context.Context, r *run, sink pack.Sink, optional 
 	if err != nil {
 		return err
 	}
-	defer f.thaw()
+	defer func() { f.thaw(); p.stopped = f.at.stopped }()
 	if err := s.commands.Settle(ctx); err != nil {
 		return err
 	}

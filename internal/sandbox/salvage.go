@@ -22,7 +22,7 @@ func withoutProcesses(state *State) *State {
 	}
 	state.Processes, state.Room, state.Agenda = nil, nil, nil
 	if state.Commands != nil {
-		state.Commands.Commands, state.Commands.Marks = nil, nil // but their keys stay, so that none runs twice
+		state.Commands.Commands = nil // but their keys stay, so that none runs twice
 	}
 	state.Warnings = append(state.Warnings, "its processes could not be restored, so it has its files alone")
 	return state

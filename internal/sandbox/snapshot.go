@@ -7,6 +7,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
@@ -122,6 +123,20 @@ func (cs *captures) snapshotRun(ctx context.Context, r *run, sink pack.Sink) (*C
 	if err := f.readAll(ctx, false, process.CaptureOptions{RunsOn: true}); err != nil {
 		return nil, err
 	}
-	f.thaw()
-	return f.write(ctx)
+	return f.endSnapshot(ctx)
+}
+
+// endSnapshot lets the programs go on. Only a wake can put their clocks back, so after a long stop they are parked, if they may have timers.
+func (f *freeze) endSnapshot(ctx context.Context) (*Capture, error) {
+	s := f.sandbox
+	if f.filesTook <= stall.Tolerated || f.pending.NextTimer == process.Never || f.pending.Consumes() || f.run.jail.Network().Connections() > 0 {
+		f.thaw()
+		return f.write(ctx)
+	}
+	c, err := f.write(ctx)
+	if err != nil || c.untranslated != nil || s.trials.tryPark(ctx, &f.at) != nil || s.ParkTrial() != Restored {
+		return c, err
+	}
+	defer s.parking.wakeSoon()
+	return f.kill(ctx, c)
 }

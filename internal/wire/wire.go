@@ -38,7 +38,9 @@ const idleTimeout = 5 * time.Minute
 
 // Serve answers HTTP/1.1 and HTTP/2 on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
-	return serve(ctx, newServer(config, handler), listener)
+	server := newServer(config, handler)
+	server.ConnContext = withSocket
+	return serve(ctx, server, listener)
 }
 
 func newServer(config *tls.Config, handler http.Handler) *http.Server {

@@ -1,11 +1,13 @@
-# A forwarded connection that dies with its gateway is scored
+# A forwarded connection that we cut is scored
 
-**Ids:** SD-19, which is open. **Found by** the independent check of afa1f0ce.
+**Ids.** SD-19, which is open for a pause. **Found by** the independent check of afa1f0ce.
 
 **How it showed.** A command read from a forwarded connection, and its gateway was killed. It ended with the plain exit code 1.
 
-**Cause.** The host closes the connection and notes no harm. Only outbound connections are counted.
+**Cause.** The host closed the connection and noted no harm. Only outbound connections are counted.
 
-**Status.** No fix has been tried. Inbound ones should be counted in the same way.
+**Fix.** If the host's whole connection with the gateway has ended, that is harm, noted before the program sees the reset.
 
-**Test.** `test_a_connection_that_dies_with_its_gateway_is_not_scored`, expected to fail under `make known`.
+**Still open.** A pause or a park resets inbound connections, and only their clients hear. Counting those would interrupt every pause beside an idle kept-alive connection, on a healthy cluster. That was not built.
+
+**Test.** `test_a_connection_that_dies_with_its_gateway_is_not_scored`. `test_a_connection_that_a_pause_has_cut_is_not_scored` is expected to fail, under `make known`.

@@ -1,11 +1,11 @@
-# A destroy or a rollback ends a forwarded connection cleanly
+# A destroy or a rollback ended a forwarded connection cleanly
 
-**Ids:** SD-14, which is open. **Found by** the independent check of afa1f0ce.
+**Ids.** SD-14. **Found by** the independent check of afa1f0ce.
 
 **How it showed.** 9 of 104 clients got half an answer and an ordinary end.
 
-**Cause.** Only a capture dooms the network first. `Jail.kill` kills the programs before it ends the network, so the kernel's close can win.
+**Cause.** Only a capture doomed the network first. `Jail.kill` killed the programs before it ended the network, so the kernel's close could win.
 
-**Status.** No fix has been tried. `Jail.kill` should doom it too.
+**Fix.** `Jail.kill` dooms it too.
 
-**Test.** `test_a_destroy_resets_a_forwarded_connection`, expected to fail under `make known`.
+**Test.** `test_a_destroy_resets_a_forwarded_connection`.

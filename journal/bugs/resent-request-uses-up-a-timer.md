@@ -1,11 +1,13 @@
 # A service's request that is sent again uses up the program's own timer
 
-**Ids.** SD-12 and SD-13. Open. **Found by** the independent check of afa1f0ce.
+**Ids.** SD-12, and SD-13, which is partly open. **Found by** the independent check of afa1f0ce.
 
-**How it shows.** A service resets a request after 6 s, the host sends it again, and `curl -m 9` gives up (SD-12). Or a pause has it sent again, and a `timeout` around later steps fires (SD-13). Both are scored.
+**How it showed.** A service resets a request after 6 s, the host sends it again, and `curl -m 9` gives up (SD-12). Or a pause has it sent again, and a `timeout` around later steps fires (SD-13). Both were scored.
 
-**Cause.** Time is counted as lost only for a try that was cut or could not connect. It then stops our deadlines, but is harm only if that very request is given up.
+**Cause.** Time was counted as lost only for a try that was cut or could not connect. It then stops our deadlines, but was harm only if that very request was given up.
 
-**Why it stays.** No fix has been tried. Every repeat could count as lost time, and make its command *behind*.
+**Fix.** Every repeat is lost time. A command that has lost over a second so, and ends with the exit code of `timeout` or of an alarm, is interrupted.
 
-**Test.** Expected to fail, in `make known`: `sdk/python/tests/test_services_resent.py`, for SD-13. SD-12 has none: one whose service reset in the midst of its answer was rightly `Interrupted`.
+**Still open.** A timer that shows in any other way. Making the command *behind* would find it, but would interrupt every agent that ticks at each pause or fork, which services exist to hide.
+
+**Test.** `TestGivingUpARequestThatWasSentAgainIsHarm`, and `test_services_resent.py`, whose second row is expected to fail.

@@ -62,6 +62,7 @@ func (*paperRuntime) CloseEgress(bool)                                   {}
 func (*paperRuntime) DropUnusedShared()                                  {}
 func (*paperRuntime) MostMemory() uint64                                 { return 1 << 35 }
 func (*paperRuntime) PagedFrom(pack.ID) []string                         { return nil }
+func (*paperRuntime) NoteCutOff(time.Time)                               {}
 func (*paperRuntime) ResetConnections()                                  {}
 func (*paperRuntime) SetDeny([]netip.Prefix)                             {}
 func (*paperRuntime) Slowness() uint64                                   { return 0 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,8 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 		case policy.Hold:
 			countAction(action, outcomeDone)
 			slog.Warn("holding a sandbox that is growing", "sandbox", m.name, "why", action.Why)
-			m.setHold(&hold{why: action.Why, selfInflicted: action.SelfInflicted, over: make(chan struct{})})
+			blind := action.Why == policy.StorageShort && l.storeUsed.Load() == math.MaxUint64
+			m.setHold(&hold{why: action.Why, selfInflicted: action.SelfInflicted, blind: blind, over: make(chan struct{})})
 		case policy.Release:
 			countAction(action, outcomeDone)
 			m.setHold(nil)
@@ -248,6 +250,8 @@ func (g *Governor) displace(m *member, why policy.Reason, orEnd *api.Failure) er
 type hold struct {
 	why           policy.Reason
 	selfInflicted bool
+	// blind says that the store may have room, and the host cannot ask for it. No growth causes that.
+	blind bool
 	// over is closed when it is released.
 	over                  chan struct{}
 	endStall, endPatience func()
@@ -290,6 +294,8 @@ func (m *member) setHold(h *hold) {
 			cause := m.Resources.CauseOf(sandbox.StorageShortage)
 			if want.selfInflicted {
 				cause = stall.Own
+			} else if want.blind {
+				cause = stall.Host
 			}
 			want.endStall = m.Stalls().BeginAt(since, cause, want.String())
 			want.endPatience = m.Commands().FailWaitsAfter(longestWait, want.overdue())

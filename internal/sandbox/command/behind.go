@@ -29,6 +29,8 @@ const (
 
 	// alarmCode is the exit code of a process that an alarm has killed, and of a script that ends with it.
 	alarmCode = 128 + int32(unix.SIGALRM)
+	// timeoutCode is that of timeout(1).
+	timeoutCode = 124
 
 	copiesDropped = "its host had no room for its workers' copies of their memory"
 	timerFellDue  = ", and a timer of its own fell due before it had caught up"
@@ -38,6 +40,8 @@ const (
 type lateWork struct {
 	// droppedNs is when noteCopiesDropped was last called.
 	droppedNs atomic.Int64
+	// resentNs is when a request to a service last lost more than stall.Tolerated.
+	resentNs atomic.Int64
 
 	mu          sync.Mutex
 	began, last time.Time
@@ -93,6 +97,14 @@ func (t *Table) NoteCopiesDropped(sessions iter.Seq[uint32], began time.Time) {
 		threads = append(threads, Thread{Session: session})
 	}
 	t.NoteLate(threads)
+}
+
+// NoteResent is for the time that a request to a service has lost. That sets nothing back, or no agent that ticks could be paused.
+// Only a command that a timer then ends is interrupted.
+func (t *Table) NoteResent(lost time.Duration) {
+	if lost > stall.Tolerated {
+		t.late.resentNs.Store(t.now())
+	}
 }
 
 // takeAlarmed returns the sessions of the late processes that an alarm has killed. Before Linux 6.15 it finds none.
@@ -167,6 +179,9 @@ func (t *Table) reviewTimersLocked(due []uint32) {
 
 // reviewAlarmsLocked is for a command that has its exit code.
 func (t *Table) reviewAlarmsLocked(c *command) {
+	if (c.Exit.Code == alarmCode || c.Exit.Code == timeoutCode) && t.late.resentNs.Load() > c.StartedNs {
+		c.account.Interrupt("a request to a service had to be sent again" + timerFellDue)
+	}
 	var due []uint32
 	if c.Exit.Code == alarmCode {
 		due = append(due, c.Info.Pid)

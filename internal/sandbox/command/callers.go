@@ -42,6 +42,8 @@ type reader struct {
 	offsets [2]uint64
 	// owner is set for Exec. Its retry takes its place, as it may be stuck on a dead connection.
 	owner bool
+	// resumes is set for the retry of an Exec that had begun.
+	resumes bool
 	// fromNow skips the output so far. cut says that it has skipped some that it had asked for.
 	fromNow, cut bool
 	// heard is when it attached, or last took an event.
@@ -108,7 +110,7 @@ func (t *Table) tooFarAheadLocked(c *command, o *output) bool {
 	if !c.running() && !c.filtered || c.unsent(o) < window {
 		return false
 	}
-	if !c.Followed && c.unsent(o) >= replay { // that caller may never come
+	if !c.Followed && !c.left && c.unsent(o) >= replay { // that caller may never come
 		return true
 	}
 	var unsent uint64
@@ -127,6 +129,10 @@ func (t *Table) awaitCallerLocked(c *command, o *output, file *os.File) {
 		if waited >= stuckCaller && c.leaveStuckBehind(o) {
 			continue
 		}
+		if waited >= stall.Tolerated/2 && c.left && len(c.readers) == 0 { // one that only polls would be back
+			c.awaited = time.Time{}
+			continue
+		}
 		cause, reason := stall.Queue, "its caller is slow to take its output"
 		if c.Followed && len(c.readers) == 0 || waited >= stuckCaller {
 			cause, reason = stall.Host, "its output could not be passed to its caller"
@@ -135,6 +141,9 @@ func (t *Table) awaitCallerLocked(c *command, o *output, file *os.File) {
 			endBefore := endCharge
 			charged, endCharge = cause, c.account.Begin(cause, reason)
 			endBefore()
+		}
+		if charged == stall.Host && waited > stall.Tolerated { // that caller may never hear, and another may await its work
+			t.markLocked(t.MarksFor(began, []uint32{c.Info.Pid}, reason))
 		}
 		// These times pass with no change to tell of it.
 		ctx, cancel := context.WithTimeout(context.Background(), min(max(waited, slowCaller), stall.Tolerated/4))
@@ -168,12 +177,18 @@ func (t *Table) attach(c *command, r *reader) {
 			delete(c.readers, other)
 		}
 	}
-	c.readers[r], c.Followed, r.heard, c.left = true, true, time.Now(), false
+	if r.resumes {
+		c.reviewInput()
+	}
+	if r.owner {
+		c.cutAt = time.Time{}
+	}
+	c.readers[r], c.Followed, r.heard, c.left, c.leftAt = true, true, time.Now(), false, time.Time{}
 	for i := range c.outputs {
 		o := &c.outputs[i]
 		if r.fromNow {
 			r.offsets[i] = o.end()
-		} else if r.offsets[i] < o.Unwanted {
+		} else if r.offsets[i] < o.Unwanted && !r.owner {
 			r.offsets[i], r.cut = o.Unwanted, true
 		}
 		o.Sent = max(o.Sent, min(r.offsets[i], o.end()))
@@ -186,7 +201,10 @@ func (t *Table) detach(c *command, r *reader) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(c.readers, r)
-	c.awaited, c.detached = time.Now().Add(callerGrace), true
+	c.awaited, c.left = time.Now().Add(callerGrace), time.Since(c.leftAt) < stuckCaller
+	if r.owner && len(c.readers) == 0 {
+		c.cutAt = time.Now()
+	}
 	t.reviewCallersLocked(c)
 }
 
@@ -194,13 +212,13 @@ func (t *Table) detach(c *command, r *reader) {
 func (t *Table) leave(c *command) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c.left = true
+	c.left, c.leftAt = true, time.Now()
 	t.reviewCallersLocked(c)
 }
 
 func (t *Table) reviewCallersLocked(c *command) {
 	if c.left && len(c.readers) == 0 && c.Exit == nil {
-		c.Followed, c.awaited = false, time.Time{}
+		c.Followed = false
 	}
 	for i := range c.outputs {
 		c.outputs[i].kept.Want(c.needed(&c.outputs[i]))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
@@ -75,6 +76,24 @@ func (t *Table) CatchUp(ctx context.Context) error {
 		case <-time.After(min(left, timerInterval)):
 		}
 	}
+}
+
+// Owes reports whether CatchUp has anything to do.
+func (t *Table) Owes() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.debt.owed > 0
+}
+
+// catchUpForInput holds up no stream, and no answer to what a program has printed. Those do not go by their caller's clock.
+func (t *Table) catchUpForInput(ctx context.Context, c *command, req *api.InputRequest) error {
+	t.mu.Lock()
+	timed := c.Background && len(c.readers) == 0 && req.Offset == nil
+	t.mu.Unlock()
+	if !timed {
+		return nil
+	}
+	return t.CatchUp(ctx)
 }
 
 // work reports whether a program may have something to do now, or else has a timer that falls due within that time.

@@ -316,6 +316,7 @@ func (t *Table) endLocked(c *command) {
 	t.reviewForksLocked(c.StartedNs)
 	t.reviewHarmLocked()
 	t.reviewAlarmsLocked(c)
+	c.reviewInput()
 	c.Exit.Stalled = c.stalled()
 	if len(t.marks) > 0 {
 		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)

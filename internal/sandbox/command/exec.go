@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -63,7 +64,7 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 		if req.CheckKey {
 			send = t.withFed(send)
 		}
-		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, owner: true}
+		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, owner: true, resumes: req.Begun}
 		if req.Background {
 			return send(t.started(c, r))
 		}
@@ -146,6 +147,12 @@ func gathersLines(terminal *os.File) bool {
 // Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (t *Table) Input(ctx context.Context, req *api.InputRequest) error {
 	return t.withCommand(ctx, req.Command, func(ctx context.Context, c *command) (err error) {
+		if err := t.reviewLateInput(c, time.Duration(req.HeldUs)*time.Microsecond); err != nil {
+			return err
+		}
+		if err := t.catchUpForInput(ctx, c, req); err != nil {
+			return err
+		}
 		key := t.inputKey(req)
 		err = t.AwaitWith(ctx, &req.Data, func() error {
 			err := t.Sandbox.Wake(ctx)
@@ -197,6 +204,9 @@ func (t *Table) Signal(ctx context.Context, req *api.SignalRequest) error {
 		return api.Errorf(api.Invalid, "there is no signal %d", req.Signal)
 	}
 	return t.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
+		if err := t.CatchUp(ctx); err != nil {
+			return err
+		}
 		return t.Once(ctx, req.Target.KeyFor("signal"), func(r *Run) error {
 			if unix.Signal(req.Signal) == unix.SIGKILL {
 				return t.killInside(t.Life, r, c, false)
@@ -226,6 +236,9 @@ func (t *Table) Resize(ctx context.Context, req *api.ResizeRequest) error {
 // ListCommands returns the commands that are still running, oldest first.
 func (t *Table) ListCommands(ctx context.Context) (running []*api.CommandInfo, err error) {
 	if err := t.Sandbox.Wake(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.Sandbox.Call(ctx, t.CatchUp); err != nil {
 		return nil, err
 	}
 	t.mu.Lock()

@@ -134,8 +134,8 @@ func (t *Table) harmLocked(reason string) {
 	t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
 }
 
-// RanSince reports whether a caller has been waiting for a command at any time since then. Nobody need wait for a
-// background command, so it also returns the sessions of those that have ended since, or that lives says are gone.
+// RanSince reports whether a caller has been waiting for a command at any time since then. Nobody need ever hear a
+// command's end, so it also returns the sessions of those that have ended since, or that lives says are gone.
 func (t *Table) RanSince(since time.Time, lives func(session uint32) bool) (awaited bool, ended []uint32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -143,11 +143,26 @@ func (t *Table) RanSince(since time.Time, lives func(session uint32) bool) (awai
 	for _, c := range t.list {
 		switch {
 		case !c.running() && c.EndedNs < sinceNs:
-		case !c.Background:
-			awaited = true
 		case !c.running() || !lives(c.Info.Pid):
 			ended = append(ended, c.Info.Pid)
+		case !c.Background:
+			awaited = true
 		}
 	}
 	return awaited, ended
+}
+
+// reviewExitLocked is for a process that init has just said is gone. A job that ended while the daemon stood still has left no other trace.
+func (t *Table) reviewExitLocked(pid int) {
+	began, reason := t.Stalls.StandstillJustOver()
+	if reason != "" && !slices.ContainsFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == pid }) {
+		t.markLocked(t.MarksFor(began, []uint32{0}, reason))
+	}
+}
+
+// Inherit marks a table, whose clock reads nowNs, for the faults of which another has told nobody.
+func (saved *CommandTable) Inherit(other *CommandTable, nowNs int64) {
+	for _, m := range other.GetMarks() {
+		saved.Marks = withMarks(saved.Marks, []*Mark{{SinceNs: nowNs, Reason: m.Reason}})
+	}
 }

@@ -82,10 +82,18 @@ var (
 		`__forkyard_enter() { read -r __forkyard_lost <"$1"; ! eval "$__forkyard_lost" || __forkyard_lost=; __forkyard_lost=${__forkyard_lost#*-- }; }; ` +
 		`__forkyard_state() { local __forkyard_on=$BASHOPTS __forkyard_all=(__forkyard_none) __forkyard_bare=(_); ` +
 		`command unset -f __forkyard_state __forkyard_save __forkyard_enter; command shopt -u nocasematch; ` +
-		bashListVariables + bashDirectories + bashFunctions + bashVariables + bashOptions + `}`
+		bashListVariables + bashDirectories + bashCommand + bashFunctions + bashVariables + bashOptions + `}`
 	posixState = `__forkyard_set=export; __forkyard_enter() { :; }; ` +
 		`__forkyard_state() { set | sed "/^\(PPID\|OPTIND\|LINENO\|RANDOM\|_\|__forkyard_[a-z]*\)='[^']*'\$/d"; export -p; alias | sed 's/^[^ =]*=/alias &/'; ` +
 		`echo '__forkyard_old=${OLDPWD-}; cd "$PWD"; OLDPWD=$__forkyard_old'; printf 'umask '; umask; }`
+)
+
+// Our own lines rely on the builtin command. So a function of that name is kept as text, and is defined only during the script.
+const (
+	setCommandAside = `[ -z "${BASH_VERSION-}" ] || { trap - DEBUG RETURN; ` +
+		`! builtin declare -F command >/dev/null || __forkyard_command=$(builtin declare -f command); }; unset -f command; `
+	bashCommand    = `command printf '__forkyard_command=%q\n' "${__forkyard_command-}"; `
+	putCommandBack = `{ command eval "${__forkyard_command-}" || :; unset __forkyard_command; } 2>/dev/null; `
 )
 
 // followRename finds the new name of a directory that has been moved while the script was in it.
@@ -136,13 +144,13 @@ func inShell(req *api.ExecRequest, uid uint32, specEnv map[string]string) string
 	oneLine := strings.ReplaceAll(quote(req.Script), "\n", `'"$__forkyard_nl"'`)
 	note, check := followSpec(specEnv, req.Env)
 	return fmt.Sprintf(`__forkyard_nl=${IFS#??}; if [ -n "${BASH_VERSION-}" ]; then eval %[1]s; else eval %[2]s; fi; %[5]s`+
-		`__forkyard_save() { __forkyard_saved=1; unset -f command; [ -z "${BASH_VERSION-}" ] || trap - DEBUG RETURN; `+
+		`__forkyard_save() { __forkyard_saved=1; `+setCommandAside+
 		`trap '' XFSZ; unset __forkyard_lost; %[6]s`+followRename+
 		`command read __forkyard_latest <%[3]s-latest; [ "$__forkyard_latest" = "$$" ] && `+
 		`{ __forkyard_state %[3]s-scratch; command echo "$__forkyard_rest"; } >|"%[3]s-$((!__forkyard_at))" && command printf "$((!__forkyard_at))" 1<>%[3]s; }; `+
 		`__forkyard_at=0; trap '{ [ -n "${__forkyard_saved-}" ] || __forkyard_save; }`+unsaved+`' EXIT; `+
 		`{ echo $$ 1<>%[3]s-latest; [ ! -s %[3]s ] || `+
-		`{ read __forkyard_at <%[3]s; __forkyard_enter %[3]s-$__forkyard_at; command . %[3]s-$__forkyard_at; }; } 2>/dev/null; %[7]s`+
+		`{ read __forkyard_at <%[3]s; __forkyard_enter %[3]s-$__forkyard_at; command . %[3]s-$__forkyard_at; }; } 2>/dev/null; %[7]s`+putCommandBack+
 		// The script may set a trap of its own.
 		`eval %[4]s; { __forkyard_code=$?; __forkyard_save; }`+unsaved+`; { exit "$__forkyard_code"; } 2>/dev/null`,
 		quote(bashState), quote(posixState), shellFiles(req.Shell, uid)[0], oneLine, note, check, checkDirectory(req.Script))
@@ -153,9 +161,13 @@ func shellTag(name string, uid uint32) string {
 	return fmt.Sprintf("forkyard.shell-%d-%x", uid, hashKey(name))
 }
 
-// holdsShell is false for a script whose caller has gone. That saves nothing once another has begun.
+// holdsShell is false for a script whose caller has left, or has not come back. That saves nothing once another has begun.
 func (c *command) holdsShell(tag string) bool {
-	return c.Info.Tag == tag && c.running() && (len(c.readers) > 0 || !c.detached && time.Now().Before(c.awaited))
+	return c.mayHoldShell(tag) && (len(c.readers) > 0 || time.Now().Before(c.awaited))
+}
+
+func (c *command) mayHoldShell(tag string) bool {
+	return c.Info.Tag == tag && c.running() && (len(c.readers) > 0 || !c.left && !c.awaited.IsZero())
 }
 
 // awaitShell has a shell's scripts take turns. done must follow the start.
@@ -174,11 +186,21 @@ func (t *Table) awaitShell(ctx context.Context, id string, req *api.ExecRequest)
 	hash := hashKey(tag)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for _, c := range t.list { // an outage of any length may only just have ended
+		if c.mayHoldShell(tag) && c.Followed {
+			c.awaited = time.Now().Add(callerGrace)
+		}
+	}
 	for t.claimed[hash] || slices.ContainsFunc(t.list, func(c *command) bool { return c.holdsShell(tag) && c.Info.Command != id }) {
 		brief, cancel := context.WithTimeout(ctx, time.Second) // nothing tells of a caller that does not come back
 		err := t.awaitProgramLocked(brief)
 		if cancel(); err != nil && (ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded)) {
 			return nil, err
+		}
+	}
+	for _, c := range t.list {
+		if c.mayHoldShell(tag) && c.Info.Command != id {
+			c.awaited = time.Time{}
 		}
 	}
 	t.claimed[hash] = true

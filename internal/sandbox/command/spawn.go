@@ -47,7 +47,17 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	}
 	tag := req.Tag
 	if req.Shell != "" {
-		tag = cmp.Or(tag, shellTag(req.Shell, program.UID))
+		shell := shellTag(req.Shell, program.UID)
+		if tag = cmp.Or(tag, shell); !t.shellHasRun(shell) {
+			if err := t.Sandbox.LeaveKey(shellKey(shell)); err != nil {
+				return api.Errorf(api.Unavailable, "cannot note the shell: %v", err)
+			}
+			defer func() {
+				if err == nil {
+					t.noteShell(shell)
+				}
+			}()
+		}
 		if err := r.Jail.MakePrivate(t.Life, program.UID, program.GID, shellFiles(req.Shell, program.UID)...); err != nil {
 			return t.spawnError(r, "a shell", program.Dir, err)
 		}
@@ -176,7 +186,11 @@ func (t *Table) programFor(req *api.ExecRequest) (jail.Command, error) {
 	case req.Shell != "" && req.Script == "":
 		return jail.Command{}, api.Errorf(api.Invalid, "a shell runs a script, and no argv")
 	case req.Shell != "":
-		program.Paths, program.Argv = shells, shellArguments(inShell(req, u.UID, t.Spec.Env))
+		script := inShell(req, u.UID, t.Spec.Env)
+		if t.shellHasRun(shellTag(req.Shell, u.UID)) {
+			script = checkState(shellFiles(req.Shell, u.UID)[0]) + script
+		}
+		program.Paths, program.Argv = shells, shellArguments(script)
 	case req.Script != "":
 		program.Paths, program.Argv = shells, shellArguments(req.Script)
 	case !strings.Contains(req.Argv[0], "/"):

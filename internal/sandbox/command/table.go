@@ -94,10 +94,13 @@ type command struct {
 	readers map[*reader]bool
 	// awaited is until when output is kept for a caller that is not there.
 	awaited time.Time
-	// detached says that a caller has gone, and left that one has for good, with none since.
-	detached, left bool
-	order          order
-	oomKills       uint64 // the jail's count when the command began in it
+	// left says that its last caller has gone on purpose, which one last said at leftAt.
+	left   bool
+	leftAt time.Time
+	// cutAt is when the call that started it was cut off, until that is repeated.
+	cutAt    time.Time
+	order    order
+	oomKills uint64 // the jail's count when the command began in it
 	// earlierCPU is what it had used before it was restored in that jail.
 	earlierCPU time.Duration
 	// refusedForks is the jail's count of those, as last read before then.
@@ -153,10 +156,13 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
 		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs
+	} else {
+		t.keys = saved.ShellKeys()
 	}
 	for _, state := range saved.GetCommands() {
 		state.Keyed = state.Keyed && !child
-		state.Followed = state.Followed || !state.Background
+		left := state.Awaited && !state.Followed && !state.Background
+		state.Followed = state.Followed || !state.Background && !left
 		if child {
 			// Whether a job has ended just before the snapshot or just after must make no difference to one who waits for it.
 			spent := state.Exit != nil && (!state.Background || state.ToldNs != 0)
@@ -171,7 +177,8 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 				o.Unwanted = o.Start
 			}
 		}
-		t.list = append(t.list, t.newCommand(state))
+		c := t.newCommand(state)
+		c.left, t.list = left, append(t.list, c)
 	}
 	return t
 }
@@ -272,7 +279,8 @@ func (t *Table) knows(key string) bool {
 
 func (t *Table) ageKeysLocked() {
 	if now := t.now(); now-t.agedAt > int64(keyLife) {
-		t.keys = slices.Clone(t.keys[min(t.oldKeys, max(0, len(t.keys)-keptKeys)):])
+		aged := min(t.oldKeys, max(0, len(t.keys)-keptKeys))
+		t.keys = slices.Concat(shellKeysOf(t.keys[:aged]), t.keys[aged:])
 		t.oldKeys, t.agedAt = len(t.keys), now
 	}
 }
@@ -343,6 +351,7 @@ func (t *Table) HearExits() jail.OnExit {
 		if t.disconnects != before {
 			return
 		}
+		t.reviewExitLocked(pid)
 		t.deferred = append(t.deferred, exit{pid, status, used})
 		if !t.pipesStopped {
 			t.settleLocked()

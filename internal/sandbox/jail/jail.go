@@ -213,6 +213,9 @@ func (j *Jail) kill() {
 	j.control.onExit = nil
 	j.control.mu.Unlock()
 	j.changeFreezer(func(s *freezer) { s.wrap, s.keptThawed, s.spared = nil, s.keptThawed+1, s.spared+1 }) // for good
+	if j.network != nil {
+		j.network.Doom()
+	}
 	// Init's exit would kill the rest too, but only once init is scheduled.
 	if _, err := j.group.SignalKill(); err != nil {
 		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)

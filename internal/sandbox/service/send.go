@@ -88,9 +88,7 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 		if x.life.Err() != nil {
 			return nil, err
 		}
-		if _, away := errors.AsType[unreachable](err); cut || away {
-			x.lose(x.waited + delay)
-		}
+		x.lose(x.waited + delay)
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():

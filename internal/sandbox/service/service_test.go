@@ -97,6 +97,30 @@ func TestABrokenAnswerIsAskedForAgainUntilPatienceEnds(t *testing.T) {
 	start(t, time.Hour, httptest.NewServer(breaksTwice)).expect("POST", "/", "x", 200, "whole")
 }
 
+// SD-12.
+func TestGivingUpARequestThatWasSentAgainIsHarm(t *testing.T) {
+	var asked atomic.Int32
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	spared := make(chan struct{})
+	p := start(t, time.Hour, httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		giveUp()
+		<-r.Context().Done()
+		close(spared)
+	})))
+	p.linger = time.Minute
+	if res, err := p.client.Do(must(http.NewRequestWithContext(ctx, "GET", "http://model", nil))); err == nil {
+		res.Body.Close()
+		t.Fatal("it was answered")
+	}
+	if <-spared; p.TakeHarm() == "" {
+		t.Error("that would be scored")
+	}
+}
+
 func TestAnUntrustedServerIsSentNothing(t *testing.T) {
 	p := start(t, time.Hour, httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it was asked") })))
 	if p.expect("GET", "/", "", 502, "certificate"); p.TakeHarm() == "" {

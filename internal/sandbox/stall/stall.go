@@ -158,6 +158,8 @@ type Tracker struct {
 	// lastBeat is when this process was last known to run. It is zero before the first Beat.
 	lastBeat    time.Time
 	standstills int
+	// silentFrom and silentUntil are of the last of those.
+	silentFrom, silentUntil time.Time
 }
 
 // NewTracker returns a Tracker with no holds.
@@ -183,6 +185,7 @@ func (t *Tracker) lock() time.Time {
 	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > LeastSilence {
 		silence := &hold{Silence, "its host stood still"}
 		t.standstills++
+		t.silentFrom, t.silentUntil = t.lastBeat, now
 		for a := range t.accounts {
 			a.stoodStill = cmp.Or(a.stoodStill, t.lastBeat)
 		}
@@ -249,6 +252,17 @@ func (m *Meter) TakeStandstill() time.Time {
 	since := m.own.stoodStill
 	m.own.stoodStill = time.Time{}
 	return since
+}
+
+// StandstillJustOver returns when a silence of this process began, if what it hears now may have happened in that,
+// and the reason with which that would have interrupted a command, or "".
+func (m *Meter) StandstillJustOver() (began time.Time, reason string) {
+	now := m.tracker.lock()
+	defer m.tracker.mu.Unlock()
+	if began = m.tracker.silentFrom; now.Sub(m.tracker.silentUntil) <= LeastSilence {
+		reason = m.own.lastInterruption.since(began)
+	}
+	return began, reason
 }
 
 // Reason says why the sandbox is held up now. It is empty if it is not.

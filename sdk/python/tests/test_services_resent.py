@@ -1,4 +1,4 @@
-"""Open bugs of requests that are sent again. Each is a claim of docs/known-issues.md."""
+"""Requests that are sent again, and the timers around them."""
 
 import time
 
@@ -11,10 +11,12 @@ pytestmark = pytest.mark.known
 cluster, yard, model = test_services.cluster, test_services.yard, test_services.model
 
 
-@pytest.mark.bug("SD-13", r"after a pause: .*\[exit 124\]")
-def test_a_second_try_does_not_use_up_a_later_limit(yard, model):
+@pytest.mark.parametrize(
+    "then", ["", pytest.param("|| exit 1", marks=pytest.mark.bug("SD-13", r"after a pause: .*\[exit 1\]"))]
+)
+def test_a_second_try_does_not_use_up_a_later_limit(yard, model, then):
     box = yard.create(services={"model": OLD})
-    command = box.start(f"timeout 11 sh -c '{ASK}; sleep 5'")
+    command = box.start(f"timeout 11 sh -c '{ASK}; sleep 5' {then}")
     model.next()
     time.sleep(4)
     box.pause()

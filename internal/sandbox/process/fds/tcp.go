@@ -203,6 +203,9 @@ func (c *Capture) captureUnread(s *tcpSocket, fd int, peer *tcpSocket) (err erro
 	// Only now, so that bytes which arrive meanwhile count as the one or the other.
 	info := tcpInfo(fd)
 	s.lastHeard = time.Now().Add(-time.Duration(min(info.Last_data_recv, info.Last_ack_recv)) * time.Millisecond)
+	if probes, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE); probes != 0 && peer == nil && info.State == unix.BPF_TCP_CLOSE_WAIT {
+		s.lastHeard = time.Now() // a probe will find that the other end has gone
+	}
 	s.UnreadBlob, err = c.saveBytes(data)
 	return err
 }

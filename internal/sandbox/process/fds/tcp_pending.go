@@ -74,9 +74,7 @@ func (c *Capture) captureHalfOpen(listener, client *tcpSocket, fd int) error {
 	}
 	p := &TCPSocket_Pending{Client: client.id, Local: client.Remote, Remote: client.Local, Finished: client.SentFin}
 	client.Phase, listener.Pending = TCPSocket_PENDING, append(listener.Pending, p)
-	if len(data) > 0 || client.SentFin {
-		client.lastHeard = time.Now() // it is being sent again and again
-	}
+	client.lastHeard = time.Now() // the one side or the other is sending again and again
 	p.UnreadBlob, err = c.saveBytes(data)
 	return err
 }

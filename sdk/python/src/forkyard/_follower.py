@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import asyncio
 import binascii
+import contextlib
+import time
 from typing import TYPE_CHECKING, Literal
 
 from ._transport import Stream
@@ -14,6 +17,10 @@ if TYPE_CHECKING:
     from .command import AsyncCommand
 
 STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
+#: A host keeps all output for three seconds from the start, so a caller who asks within these was in time.
+_FIRST_CALLER_SECONDS = 2
+#: As hosts of every release say it.
+_START_IS_GONE = "the start of its output is gone"
 
 
 class Follower:
@@ -29,14 +36,36 @@ class Follower:
         self._request = dict(request, target=self._target)
         self._attempts, self._repeated = self._transport.attempts(), False
         self._events: Stream | None = None
+        # Output that is gone when it first gets through is then no fault of the command's.
+        self._kept_away = time.monotonic() < command._awaited_until
+        self._began = time.monotonic()
+        if "background" in request and "checkKey" not in request:  # a key may find one that began long ago
+            command._awaited_until = self._began + _FIRST_CALLER_SECONDS
         # These are its own, since several may follow one command at once.
         self._offsets: dict[str, int] = {stream: command._received(stream) for stream in STREAMS}
 
     def __enter__(self) -> Follower:
+        if self._command._leaving:
+            self._command._leaving.cancel()
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         self._hang_up()
+        on_purpose = error is not None and not isinstance(error, ForkyardError)
+        if on_purpose and self._transport._gateways and "background" not in self._request and not self._has_enough():
+            with contextlib.suppress(RuntimeError):  # its loop has gone
+                task = self._command._leaving = asyncio.get_running_loop().create_task(self._leave())
+                self._transport._undoing.add(task)
+                task.add_done_callback(self._transport._undoing.discard)
+
+    async def _leave(self) -> None:
+        """Makes one try. Without it the host takes this caller for cut off, and waits a minute for it."""
+        request = {"target": self._target, "command": self._command.id, "fromNow": True, "begun": True, "leave": True}
+        with contextlib.suppress(ForkyardError), Stream(self._transport, "Guest/Attach", request) as events:
+            while await events.fill():
+                while (event := events.take()) is not None:
+                    if "started" in event:
+                        return
 
     async def advance(self, to_output: bool) -> Output | None:
         """Returns the next new output if asked to, and None at the end."""
@@ -63,6 +92,7 @@ class Follower:
                     continue
                 await self._attempts.failed(self._excuse(error))
                 self._repeated = True
+                self._kept_away |= not (error._on_hold or error._own)
 
     def _missed(self) -> Output | None:
         """Returns output that another follower has received while this one had no stream."""
@@ -121,6 +151,8 @@ class Follower:
             command._started.set()
         for stream in STREAMS:
             if (begins := int(started.get(f"{stream}Offset", 0))) > self._offsets[stream]:
+                assert self._events is not None
+                command._missed_by_fault |= self._kept_away or self._events._gateway.hung_until > self._began
                 self._offsets[stream] = begins
                 command._skipped[stream] += max(0, begins - command._received(stream))
 
@@ -133,6 +165,9 @@ class Follower:
         if isinstance(error, Refused | SandboxLost):
             with self._command._sandbox._noting_loss(self._target):
                 raise error
+        if isinstance(error, LimitExceeded) and self._command._missed_by_fault and _START_IS_GONE in str(error):
+            exit, error = error._exit, Interrupted(f"{error}, and a fault kept this caller from that")
+            error._exit = exit
         if error._exit is not None or isinstance(error, Interrupted):
             result = self._command._result({"code": -1} if error._exit is None else error._exit)
             error.stalled = result.stalled

@@ -53,7 +53,9 @@ class Gateway:
         self._linking: asyncio.Task[None] | None = None
         self._dials_left, self._redial_at = 0, 0.0
         self._first_dial = asyncio.Event()
-        self._hear()
+        self._silent_ticks, self._answering_url = 0, ""
+        #: When it was last heard after a silence for which its calls would have left, had there been another.
+        self.hung_until = 0.0
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -161,6 +163,8 @@ class Gateway:
         return task
 
     def _hear(self) -> None:
+        if self._silent_ticks >= _LEAVE_AFTER:
+            self.hung_until = time.monotonic()
         self._silent_ticks, self._answering_url = 0, ""
 
     def _ensure_watched(self) -> None:

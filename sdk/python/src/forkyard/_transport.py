@@ -235,19 +235,26 @@ class Transport:
         If it is given up with a try undecided, the method `undo` is called with its key, in the background.
         """
         attempts, body, undecided = self.attempts(), json.dumps(request).encode(), False
+        is_input, held_since = method == "Guest/Input", 0.0
         try:
             while True:
+                tried_at = time.monotonic()
+                if is_input and held_since:  # its command may be waiting, and must not be scored for that
+                    body = json.dumps(request | {"heldUs": int((tried_at - held_since) * 1e6)}).encode()
                 try:
                     with _Try(self, request) as attempt:
                         response = await attempt.post(method, "application/json", body, slow)
                         answer: Message = json.loads(await response.read())
-                        return answer
+                        if not (is_input and attempt._gateway.hung_until > tried_at):
+                            return answer
+                        held_since = held_since or tried_at
                 except Unavailable as error:
                     undecided = True
                     is_silent = isinstance(error.__cause__, aiohttp.SocketTimeoutError)
-                    if is_silent and method == "Guest/Input" and slow < VERY_SLOW:
+                    if is_silent and is_input and slow < VERY_SLOW:
                         slow = VERY_SLOW  # it may be waiting for the command to read
                     else:
+                        held_since = 0.0 if error._on_hold or error._own else held_since or tried_at
                         await attempts.failed(error)
                 except Refused as error:
                     if not (undecided and method in _CHANGES):

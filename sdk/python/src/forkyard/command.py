@@ -56,6 +56,11 @@ class AsyncCommand:
         self._uncompared = 0
         # Set once it has started, if somebody waits for that.
         self._started: asyncio.Event | None = None
+        # Until when its host keeps all output for a first caller, and whether a fault has made one too late.
+        self._awaited_until = 0.0
+        self._missed_by_fault = False
+        # Tells its host that a caller has gone on purpose.
+        self._leaving: asyncio.Task[None] | None = None
 
     def __repr__(self) -> str:
         return f"<Command {self.id} in {self._sandbox.id}>"

@@ -21,8 +21,8 @@ peer = server.accept()[0]
 """
 
 
-@pytest.mark.bug("SD-14", "half an answer ended cleanly", sometimes=True)
 def test_a_destroy_resets_a_forwarded_connection(cluster):
+    """SD-14."""
     box = cluster.start().create("base")
     begin(box, SERVER + "peer.sendall(b'half'); time.sleep(600)")
     snapshot, end, clean = box.snapshot(), time.monotonic() + 60, []
@@ -41,14 +41,25 @@ def test_a_destroy_resets_a_forwarded_connection(cluster):
     assert not clean, "half an answer ended cleanly"
 
 
-@pytest.mark.bug("SD-19", r"after its gateway's death: .*\[exit 1\]")
-def test_a_connection_that_dies_with_its_gateway_is_not_scored(cluster):
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
+def test_a_connection_that_dies_with_its_gateway_is_not_scored(cluster, how):
+    """SD-19."""
     box = cluster.start().create("base")
     command = begin(box, SERVER + "peer.sendall(b'hello'); assert peer.recv(9)")
     with box.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
         connection.recv(9)
-        os.kill(cluster.pid("gateway"), signal.SIGKILL)
+        os.kill(cluster.pid("gateway"), how)
         expect("after its gateway's death", verdict(box.command(command).wait), "excused")
+
+
+@pytest.mark.bug("SD-19", r"after a pause: (?s:.*)\[exit 1\]")
+def test_a_connection_that_a_pause_has_cut_is_not_scored(cluster):
+    box = cluster.start().create("base")
+    command = begin(box, SERVER + "peer.sendall(b'hello'); assert peer.recv(9)")
+    with box.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
+        connection.recv(9)
+        box.pause()
+        expect("after a pause", verdict(box.command(command).wait), "excused")
 
 
 @pytest.mark.bug("CX-18", "port is not open")

@@ -113,8 +113,8 @@ def test_a_shell_keeps_a_function_that_bash_misprints(yard):
     assert shell.run("f").stdout == "text\nc\n"
 
 
-@pytest.mark.bug("BA-6", "the function gave")
 def test_a_shell_keeps_a_function_named_command(yard):
+    """BA-6."""
     shell = yard.create("base").shell()
     shell.run("command() { echo mine; }")
     expect("the function gave", shell.run("command").stdout, "mine\n")

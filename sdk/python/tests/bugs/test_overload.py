@@ -90,8 +90,8 @@ async def test_kept_tails_count_as_output(cluster):
     assert grown < 400, f"the daemon grew by {grown} MiB"
 
 
-@pytest.mark.bug("RK-5", r"without etcd: \[exit 124\]")
 def test_a_hold_for_an_outage_of_etcd_is_not_scored(cluster):
+    """RK-5."""
     box = cluster.start("--capacity", "40TB").create("base", memory_mb=1024)
     grow = """timeout 10 python3 -c 'import time; [(b"x" * (10 << 20), time.sleep(0.1)) for _ in range(30)]'"""
     control(verdict(box.exec, "python3 -c pass"), "")

@@ -1,0 +1,115 @@
+"""Commands whose callers have been cut off, or have gone on purpose."""
+
+import asyncio
+import contextlib
+
+import pytest
+from relay import Relay
+
+from forkyard import AsyncClient, Interrupted, LimitExceeded
+
+AWAIT_GO = "touch /began; until [ -e /go ]; do sleep 0.05; done"
+
+
+class Outage(Relay):
+    away = False
+
+    def begin(self):
+        self.away = True
+        self.reset()
+
+    async def serve(self, reader, writer):
+        if self.away:
+            writer.transport.abort()
+        else:
+            await super().serve(reader, writer)
+
+
+@pytest.fixture
+async def outage():
+    async with Outage() as relay:
+        yield relay
+
+
+@pytest.fixture
+async def far(outage, box):
+    """The same sandbox, by a way that can fail."""
+    async with AsyncClient(outage.url) as client:
+        yield client.sandbox(box.id)
+
+
+async def await_file(box, name):
+    await box.exec(f"until [ -e {name} ]; do sleep 0.05; done", timeout=50)
+
+
+@pytest.mark.parametrize("then", ["exit 1", "cat"])
+async def test_a_command_that_an_outage_has_starved_is_not_scored(box, outage, far, then):
+    """RD-3."""
+    cut = asyncio.Event()
+
+    async def pieces():
+        await cut.wait()
+        yield "late"
+
+    running = asyncio.ensure_future(far.exec(f"{AWAIT_GO}; read -t 3; touch /gave-up; {then}", stdin=pieces()))
+    await await_file(box, "/began")
+    await far.exec("true")
+    outage.begin()
+    cut.set()
+    await box.write("/go", "")
+    await await_file(box, "/gave-up")
+    outage.away = False
+    with pytest.raises(Interrupted, match="input"):
+        await running
+
+
+async def test_nor_is_one_from_start(box, outage, far):
+    """RD-3."""
+    command = await far.start(f"{AWAIT_GO}; read -t 3; touch /gave-up; cat", keep_stdin=True)
+    outage.begin()
+    sending = asyncio.ensure_future(command.send("late", close=True))
+    await box.write("/go", "")
+    await await_file(box, "/gave-up")
+    outage.away = False
+    await sending
+    with pytest.raises(Interrupted, match="input"):
+        await command.wait()
+
+
+async def test_output_that_an_outage_has_cost_a_first_caller_is_not_scored(box, outage, far):
+    """RD-4."""
+    command = await far.start("head -c 9M /dev/zero; touch /done", key="k")
+    outage.begin()
+    waiting = asyncio.ensure_future(command.wait())
+    await await_file(box, "/done")
+    with pytest.raises(LimitExceeded):
+        await box.command("k").wait()
+    outage.away = False
+    with pytest.raises(Interrupted) as raised:
+        await waiting
+    assert raised.value.result.exit_code == 0
+
+
+async def test_a_script_keeps_its_turn_through_an_outage(box, outage, far):
+    """RD-5."""
+    first = asyncio.ensure_future(far.shell().run(f"{AWAIT_GO}; A=1"))
+    await await_file(box, "/began")
+    outage.begin()
+    second = asyncio.ensure_future(box.shell().run("echo $A"))
+    await asyncio.wait([second], timeout=1)
+    await box.write("/go", "")
+    outage.away = False
+    assert ((await first).stderr, (await second).stdout) == ("", "1\n")
+
+
+@pytest.mark.parametrize("mib", [12, 50])
+async def test_a_job_runs_on_once_its_caller_has_read_enough(box, mib):
+    """CY-12."""
+    job = await box.start(f"echo ready; {AWAIT_GO}; head -c {mib}M /dev/zero; touch /done")
+    async with contextlib.aclosing(aiter(job)) as pieces:
+        await anext(pieces)
+    await asyncio.gather(*box._transport._undoing)
+    await box.write("/go", "")
+    await await_file(box, "/done")
+    if mib == 12:
+        assert len((await job.wait()).stdout_bytes) == len("ready\n") + (mib << 20)
