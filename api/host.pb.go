@@ -696,7 +696,9 @@ type Answer struct {
 	// The generation that a rollback made.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The incarnation that a drain found.
-	Incarnation   string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation string `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The snapshot of a rollback.
+	Snapshot      string `protobuf:"bytes,170,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,13 @@ func (x *Answer) GetGeneration() uint64 {
 func (x *Answer) GetIncarnation() string {
 	if x != nil {
 		return x.Incarnation
+	}
+	return ""
+}
+
+func (x *Answer) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
 	}
 	return ""
 }
@@ -994,7 +1003,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aQ\n" +
 	"\rServicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"\xd4\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01\"\xf1\x01\n" +
 	"\x06Answer\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12(\n" +
 	"\x05image\x18\x02 \x01(\v2\x12.forkyard.v1.ImageR\x05image\x12.\n" +
@@ -1002,7 +1011,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\tR\vincarnation\"P\n" +
+	"\vincarnation\x18\x05 \x01(\tR\vincarnation\x12\x1b\n" +
+	"\bsnapshot\x18\xaa\x01 \x01(\tR\bsnapshot\"P\n" +
 	"\n" +
 	"RecordCopy\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

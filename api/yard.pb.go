@@ -1784,7 +1784,10 @@ type ForkRequest struct {
 	// the children then begin at a generation that no earlier handle has.
 	OwnKey bool `protobuf:"varint,151,opt,name=own_key,json=ownKey,proto3" json:"own_key,omitempty"`
 	// It is a step of a build, which may have open egress where nothing else does.
-	BuildStep     bool `protobuf:"varint,152,opt,name=build_step,json=buildStep,proto3" json:"build_step,omitempty"`
+	BuildStep bool `protobuf:"varint,152,opt,name=build_step,json=buildStep,proto3" json:"build_step,omitempty"`
+	// The digests that the caller knows its snapshots by, by id. A key can give the id of one that has gone to another state.
+	// If that has happened, the call is NOT_FOUND.
+	Digests       map[string]string `protobuf:"bytes,170,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1922,13 @@ func (x *ForkRequest) GetBuildStep() bool {
 		return x.BuildStep
 	}
 	return false
+}
+
+func (x *ForkRequest) GetDigests() map[string]string {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
 }
 
 type isForkRequest_Source interface {
@@ -3087,7 +3097,9 @@ type RollbackRequest struct {
 	// Give up the sandbox's state even if the snapshot's processes do not restore. The call still fails, and a Resume with
 	// or_files_only then gives the snapshot's files. Off, as it loses that state. It also saves the time of a trial restore.
 	// Turn it on to rescue a snapshot's files. See journal/bugs/keys-rollbacks-and-whole-backups.md.
-	Force         bool `protobuf:"varint,65,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,65,opt,name=force,proto3" json:"force,omitempty"`
+	// As in ForkRequest.
+	Digests       map[string]string `protobuf:"bytes,170,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3141,6 +3153,13 @@ func (x *RollbackRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RollbackRequest) GetDigests() map[string]string {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
 }
 
 type DiffRequest struct {
@@ -4833,7 +4852,9 @@ type ExecRequest struct {
 	Shell string `protobuf:"bytes,151,opt,name=shell,proto3" json:"shell,omitempty"`
 	// The call is ALREADY_EXISTS if its key has started another command, with this set too.
 	// Off, as a random key needs no check. Turn it on for a key that a program could use twice by mistake. See journal/trainer-sdk.md.
-	CheckKey      bool `protobuf:"varint,152,opt,name=check_key,json=checkKey,proto3" json:"check_key,omitempty"`
+	CheckKey bool `protobuf:"varint,152,opt,name=check_key,json=checkKey,proto3" json:"check_key,omitempty"`
+	// A gateway sets this, except in its own retries, which leave `stdin` out.
+	HasItsStdin   bool `protobuf:"varint,170,opt,name=has_its_stdin,json=hasItsStdin,proto3" json:"has_its_stdin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5025,6 +5046,13 @@ func (x *ExecRequest) GetShell() string {
 func (x *ExecRequest) GetCheckKey() bool {
 	if x != nil {
 		return x.CheckKey
+	}
+	return false
+}
+
+func (x *ExecRequest) GetHasItsStdin() bool {
+	if x != nil {
+		return x.HasItsStdin
 	}
 	return false
 }
@@ -7496,7 +7524,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
 	"\x04host\x18\x96\x01 \x01(\tR\x04host\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x92\x04\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x90\x05\n" +
 	"\vForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
@@ -7511,8 +7539,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06grafts\x18\x96\x01 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\x12\x18\n" +
 	"\aown_key\x18\x97\x01 \x01(\bR\x06ownKey\x12\x1e\n" +
 	"\n" +
-	"build_step\x18\x98\x01 \x01(\bR\tbuildStep\x1a9\n" +
+	"build_step\x18\x98\x01 \x01(\bR\tbuildStep\x12@\n" +
+	"\adigests\x18\xaa\x01 \x03(\v2%.forkyard.v1.ForkRequest.DigestsEntryR\adigests\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
 	"\x06source\"|\n" +
@@ -7619,11 +7651,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"last_saved\x18< \x01(\bR\tlastSaved\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x01\n" +
 	"\x0fRollbackRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x14\n" +
-	"\x05force\x18A \x01(\bR\x05force\"1\n" +
+	"\x05force\x18A \x01(\bR\x05force\x12D\n" +
+	"\adigests\x18\xaa\x01 \x03(\v2).forkyard.v1.RollbackRequest.DigestsEntryR\adigests\x1a:\n" +
+	"\fDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"1\n" +
 	"\vDiffRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"=\n" +
@@ -7772,7 +7808,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\x94\x06\n" +
+	"generation\"\xb9\x06\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -7802,7 +7838,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"remove_ipc\x18> \x01(\bR\tremoveIpc\x12&\n" +
 	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x15\n" +
 	"\x05shell\x18\x97\x01 \x01(\tR\x05shell\x12\x1c\n" +
-	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x1a6\n" +
+	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x12#\n" +
+	"\rhas_its_stdin\x18\xaa\x01 \x01(\bR\vhasItsStdin\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\".\n" +
@@ -8090,7 +8127,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),              // 1: forkyard.v1.Sandbox.State
@@ -8186,244 +8223,248 @@ var file_api_yard_proto_goTypes = []any{
 	nil,                             // 91: forkyard.v1.Sandbox.LabelsEntry
 	nil,                             // 92: forkyard.v1.Snapshot.LabelsEntry
 	nil,                             // 93: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 94: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 95: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 96: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 97: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 98: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 99: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 100: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 101: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 102: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 103: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 104: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 105: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 106: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 107: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 108: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 109: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 110: google.protobuf.Timestamp
+	nil,                             // 94: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 95: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 96: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 97: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 98: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 99: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 100: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 101: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 102: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 103: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 104: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 105: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 106: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 107: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 108: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 109: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 110: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 111: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 112: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	109, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	111, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
 	65,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	110, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	112, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
 	88,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	13,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
 	89,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	109, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	111, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
 	90,  // 13: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
 	1,   // 14: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	11,  // 15: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
 	91,  // 16: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	6,   // 17: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	110, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	110, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	112, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	112, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	15,  // 20: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	109, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	111, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	11,  // 22: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
 	92,  // 23: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	110, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	110, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	112, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	112, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	8,   // 26: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	11,  // 27: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	110, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	112, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	11,  // 29: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
 	93,  // 30: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	109, // 31: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	109, // 32: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	111, // 31: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	111, // 32: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	21,  // 33: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	94,  // 34: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	109, // 35: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	109, // 36: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	25,  // 37: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	110, // 38: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	110, // 39: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	110, // 40: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	14,  // 41: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 42: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	95,  // 43: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	14,  // 44: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	16,  // 45: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	18,  // 46: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	109, // 47: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 48: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	96,  // 49: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	97,  // 50: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	109, // 51: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	109, // 52: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	98,  // 53: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	99,  // 54: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	35,  // 55: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 56: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 57: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	18,  // 58: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	100, // 59: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	109, // 60: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	18,  // 61: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	40,  // 62: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 63: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 64: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	101, // 65: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 66: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	17,  // 67: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	51,  // 68: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	102, // 69: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	103, // 70: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	52,  // 71: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	18,  // 72: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	104, // 73: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	109, // 74: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	62,  // 75: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	61,  // 76: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	64,  // 77: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	65,  // 78: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	70,  // 79: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	16,  // 80: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 81: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	70,  // 82: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	69,  // 83: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	105, // 84: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	110, // 85: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	66,  // 86: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	67,  // 87: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	110, // 88: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	65,  // 89: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	18,  // 90: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	18,  // 91: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	18,  // 92: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	18,  // 93: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	62,  // 94: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	106, // 95: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	75,  // 96: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	75,  // 97: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	18,  // 98: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	18,  // 99: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	107, // 100: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	18,  // 101: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 102: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	18,  // 103: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	18,  // 104: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	110, // 105: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	108, // 106: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	83,  // 107: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	83,  // 108: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	18,  // 109: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	12,  // 110: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	12,  // 111: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 112: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	27,  // 113: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	19,  // 114: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	29,  // 115: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	32,  // 116: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	33,  // 117: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	33,  // 118: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	33,  // 119: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	33,  // 120: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	36,  // 121: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	37,  // 122: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	19,  // 123: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 124: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	19,  // 125: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 126: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	38,  // 127: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	19,  // 128: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	29,  // 129: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	24,  // 130: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	19,  // 131: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	41,  // 132: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	42,  // 133: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	43,  // 134: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	44,  // 135: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	19,  // 136: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	45,  // 137: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	19,  // 138: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	47,  // 139: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	53,  // 140: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	54,  // 141: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	19,  // 142: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	55,  // 143: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	57,  // 144: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	26,  // 145: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	49,  // 146: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	60,  // 147: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	71,  // 148: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	72,  // 149: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	73,  // 150: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	74,  // 151: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	18,  // 152: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	77,  // 153: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	79,  // 154: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	80,  // 155: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	81,  // 156: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	81,  // 157: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	81,  // 158: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	81,  // 159: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	81,  // 160: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	82,  // 161: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	86,  // 162: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	28,  // 163: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 164: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	14,  // 165: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	30,  // 166: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	14,  // 167: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	34,  // 168: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	34,  // 169: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	34,  // 170: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	34,  // 171: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	16,  // 172: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	14,  // 173: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	16,  // 174: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	31,  // 175: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 176: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	23,  // 177: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	39,  // 178: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	66,  // 179: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	68,  // 180: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	25,  // 181: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 182: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	17,  // 183: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	17,  // 184: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	17,  // 185: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	17,  // 186: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	17,  // 187: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	46,  // 188: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 189: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	48,  // 190: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 191: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	34,  // 192: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 193: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	56,  // 194: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	58,  // 195: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 196: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	50,  // 197: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	63,  // 198: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	63,  // 199: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	59,  // 200: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	59,  // 201: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	59,  // 202: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	76,  // 203: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	78,  // 204: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	59,  // 205: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	59,  // 206: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	78,  // 207: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	84,  // 208: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	85,  // 209: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	59,  // 210: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	59,  // 211: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	59,  // 212: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	87,  // 213: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	163, // [163:214] is the sub-list for method output_type
-	112, // [112:163] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	94,  // 34: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	95,  // 35: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	111, // 36: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	111, // 37: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	25,  // 38: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	112, // 39: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	112, // 40: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	112, // 41: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	14,  // 42: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 43: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	96,  // 44: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	14,  // 45: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	16,  // 46: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	18,  // 47: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	111, // 48: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 49: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	97,  // 50: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	98,  // 51: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	111, // 52: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	111, // 53: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	99,  // 54: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	100, // 55: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	35,  // 56: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 57: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 58: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	18,  // 59: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	101, // 60: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	111, // 61: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	18,  // 62: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	102, // 63: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	40,  // 64: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 65: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 66: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	103, // 67: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 68: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	17,  // 69: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	51,  // 70: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	104, // 71: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	105, // 72: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	52,  // 73: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	18,  // 74: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	106, // 75: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	111, // 76: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	62,  // 77: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	61,  // 78: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	64,  // 79: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	65,  // 80: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	70,  // 81: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 82: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 83: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	70,  // 84: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	69,  // 85: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	107, // 86: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	112, // 87: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	66,  // 88: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	67,  // 89: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	112, // 90: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	65,  // 91: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 92: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 93: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 94: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 95: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	62,  // 96: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	108, // 97: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	75,  // 98: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	75,  // 99: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	18,  // 100: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 101: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	109, // 102: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 103: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 104: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 105: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 106: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	112, // 107: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	110, // 108: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	83,  // 109: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	83,  // 110: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 111: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 112: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 113: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 114: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	27,  // 115: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 116: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	29,  // 117: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	32,  // 118: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	33,  // 119: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	33,  // 120: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	33,  // 121: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	33,  // 122: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	36,  // 123: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	37,  // 124: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 125: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 126: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 127: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 128: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	38,  // 129: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 130: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	29,  // 131: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	24,  // 132: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	19,  // 133: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	41,  // 134: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	42,  // 135: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	43,  // 136: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	44,  // 137: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 138: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	45,  // 139: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 140: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	47,  // 141: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	53,  // 142: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	54,  // 143: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 144: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	55,  // 145: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	57,  // 146: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	26,  // 147: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	49,  // 148: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	60,  // 149: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	71,  // 150: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	72,  // 151: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	73,  // 152: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	74,  // 153: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 154: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	77,  // 155: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	79,  // 156: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	80,  // 157: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	81,  // 158: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	81,  // 159: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	81,  // 160: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	81,  // 161: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	81,  // 162: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	82,  // 163: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	86,  // 164: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	28,  // 165: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 166: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 167: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	30,  // 168: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 169: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	34,  // 170: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	34,  // 171: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	34,  // 172: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	34,  // 173: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 174: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 175: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 176: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	31,  // 177: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 178: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	23,  // 179: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	39,  // 180: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	66,  // 181: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	68,  // 182: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	25,  // 183: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 184: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	17,  // 185: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 186: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 187: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 188: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 189: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	46,  // 190: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 191: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	48,  // 192: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 193: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	34,  // 194: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 195: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	56,  // 196: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	58,  // 197: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 198: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	50,  // 199: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	63,  // 200: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	63,  // 201: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	59,  // 202: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	59,  // 203: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	59,  // 204: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	76,  // 205: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	78,  // 206: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	59,  // 207: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	59,  // 208: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	78,  // 209: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	84,  // 210: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	85,  // 211: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	59,  // 212: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	59,  // 213: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	59,  // 214: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	87,  // 215: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	165, // [165:216] is the sub-list for method output_type
+	114, // [114:165] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -8453,7 +8494,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   105,
+			NumMessages:   107,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
