@@ -1038,8 +1038,10 @@ type Startup struct {
 	HealthTimeoutMs  uint32   `protobuf:"varint,4,opt,name=health_timeout_ms,json=healthTimeoutMs,proto3" json:"health_timeout_ms,omitempty"`
 	HealthPatienceMs uint32   `protobuf:"varint,5,opt,name=health_patience_ms,json=healthPatienceMs,proto3" json:"health_patience_ms,omitempty"`
 	// For builds that start from it: its SHELL, and whether it has ONBUILD instructions, which no build carries out.
-	Shell         []string `protobuf:"bytes,6,rep,name=shell,proto3" json:"shell,omitempty"`
-	HasOnBuild    bool     `protobuf:"varint,7,opt,name=has_on_build,json=hasOnBuild,proto3" json:"has_on_build,omitempty"`
+	Shell      []string `protobuf:"bytes,6,rep,name=shell,proto3" json:"shell,omitempty"`
+	HasOnBuild bool     `protobuf:"varint,7,opt,name=has_on_build,json=hasOnBuild,proto3" json:"has_on_build,omitempty"`
+	// Its STOPSIGNAL, which is kept from level 3 on.
+	StopSignal    string `protobuf:"bytes,180,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,13 @@ func (x *Startup) GetHasOnBuild() bool {
 		return x.HasOnBuild
 	}
 	return false
+}
+
+func (x *Startup) GetStopSignal() string {
+	if x != nil {
+		return x.StopSignal
+	}
+	return ""
 }
 
 type Sandbox struct {
@@ -1297,7 +1306,10 @@ type Usage struct {
 	// Why its host has stopped it from growing for now, if it has.
 	Held string `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
 	// As in the Outcome of its last resume, which a call may have caused.
-	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Since its fork: the processes killed at its limit on memory, and the forks refused at that on processes.
+	OomKills      uint64 `protobuf:"varint,180,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
+	RefusedForks  uint64 `protobuf:"varint,181,opt,name=refused_forks,json=refusedForks,proto3" json:"refused_forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1379,6 +1391,20 @@ func (x *Usage) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *Usage) GetOomKills() uint64 {
+	if x != nil {
+		return x.OomKills
+	}
+	return 0
+}
+
+func (x *Usage) GetRefusedForks() uint64 {
+	if x != nil {
+		return x.RefusedForks
+	}
+	return 0
 }
 
 type Snapshot struct {
@@ -1701,7 +1727,9 @@ type GetRequest struct {
 	// For GetLog: as in Target.
 	Host string `protobuf:"bytes,150,opt,name=host,proto3" json:"host,omitempty"`
 	// For the calls that delete or forget.
-	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// For DeleteImage: as in ForkRequest.
+	OnlyIf        *Image `protobuf:"bytes,180,opt,name=only_if,json=onlyIf,proto3" json:"only_if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1785,13 @@ func (x *GetRequest) GetKey() string {
 	return ""
 }
 
+func (x *GetRequest) GetOnlyIf() *Image {
+	if x != nil {
+		return x.OnlyIf
+	}
+	return nil
+}
+
 type ForkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1787,7 +1822,9 @@ type ForkRequest struct {
 	BuildStep bool `protobuf:"varint,152,opt,name=build_step,json=buildStep,proto3" json:"build_step,omitempty"`
 	// The digests that the caller knows its snapshots by, by id. A key can give the id of one that has gone to another state.
 	// If that has happened, the call is NOT_FOUND.
-	Digests       map[string]string `protobuf:"bytes,170,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Digests map[string]string `protobuf:"bytes,170,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The call is ALREADY_EXISTS unless `image` still names one with this digest and spec.
+	OnlyIf        *Image `protobuf:"bytes,180,opt,name=only_if,json=onlyIf,proto3" json:"only_if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1927,6 +1964,13 @@ func (x *ForkRequest) GetBuildStep() bool {
 func (x *ForkRequest) GetDigests() map[string]string {
 	if x != nil {
 		return x.Digests
+	}
+	return nil
+}
+
+func (x *ForkRequest) GetOnlyIf() *Image {
+	if x != nil {
+		return x.OnlyIf
 	}
 	return nil
 }
@@ -3601,8 +3645,12 @@ type NameImageRequest struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// In place of a snapshot: an image, which gets a second name.
-	Image         string `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Image string `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"`
+	Key   string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// As in ForkRequest.
+	OnlyIf *Image `protobuf:"bytes,180,opt,name=only_if,json=onlyIf,proto3" json:"only_if,omitempty"`
+	// It takes the place of the spec's `image`, and so tells apart images of one state.
+	Origin        string `protobuf:"bytes,181,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3661,6 +3709,20 @@ func (x *NameImageRequest) GetImage() string {
 func (x *NameImageRequest) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *NameImageRequest) GetOnlyIf() *Image {
+	if x != nil {
+		return x.OnlyIf
+	}
+	return nil
+}
+
+func (x *NameImageRequest) GetOrigin() string {
+	if x != nil {
+		return x.Origin
 	}
 	return ""
 }
@@ -5740,10 +5802,12 @@ type LogEntry struct {
 	// Why it was killed, or could not start.
 	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// The end of each output, and how long all of it was.
-	Stdout        []byte `protobuf:"bytes,6,opt,name=stdout,proto3" json:"stdout,omitempty"`
-	Stderr        []byte `protobuf:"bytes,7,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	StdoutSize    uint64 `protobuf:"varint,8,opt,name=stdout_size,json=stdoutSize,proto3" json:"stdout_size,omitempty"`
-	StderrSize    uint64 `protobuf:"varint,9,opt,name=stderr_size,json=stderrSize,proto3" json:"stderr_size,omitempty"`
+	Stdout     []byte `protobuf:"bytes,6,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	Stderr     []byte `protobuf:"bytes,7,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	StdoutSize uint64 `protobuf:"varint,8,opt,name=stdout_size,json=stdoutSize,proto3" json:"stdout_size,omitempty"`
+	StderrSize uint64 `protobuf:"varint,9,opt,name=stderr_size,json=stderrSize,proto3" json:"stderr_size,omitempty"`
+	// Its command's, if that is one of those that Docker's layer gives.
+	Tag           string `protobuf:"bytes,180,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5839,6 +5903,13 @@ func (x *LogEntry) GetStderrSize() uint64 {
 		return x.StderrSize
 	}
 	return 0
+}
+
+func (x *LogEntry) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
 }
 
 // Stalled is the time that a command lost, by cause, in microseconds. No instant
@@ -6293,14 +6364,16 @@ func (x *ResizeRequest) GetWindow() *Window {
 }
 
 type CommandInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Command       string                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	Pid           uint32                 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
-	Argv          []string               `protobuf:"bytes,3,rep,name=argv,proto3" json:"argv,omitempty"`
-	Env           map[string]string      `protobuf:"bytes,4,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Workdir       string                 `protobuf:"bytes,5,opt,name=workdir,proto3" json:"workdir,omitempty"`
-	Tag           string                 `protobuf:"bytes,6,opt,name=tag,proto3" json:"tag,omitempty"`
-	Pty           bool                   `protobuf:"varint,7,opt,name=pty,proto3" json:"pty,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Command string                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	Pid     uint32                 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	Argv    []string               `protobuf:"bytes,3,rep,name=argv,proto3" json:"argv,omitempty"`
+	Env     map[string]string      `protobuf:"bytes,4,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Workdir string                 `protobuf:"bytes,5,opt,name=workdir,proto3" json:"workdir,omitempty"`
+	Tag     string                 `protobuf:"bytes,6,opt,name=tag,proto3" json:"tag,omitempty"`
+	Pty     bool                   `protobuf:"varint,7,opt,name=pty,proto3" json:"pty,omitempty"`
+	// Only in a list: no caller is attached to it.
+	Abandoned     bool `protobuf:"varint,180,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6380,6 +6453,13 @@ func (x *CommandInfo) GetTag() string {
 func (x *CommandInfo) GetPty() bool {
 	if x != nil {
 		return x.Pty
+	}
+	return false
+}
+
+func (x *CommandInfo) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -7438,7 +7518,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aheaders\x18\x02 \x03(\v2!.forkyard.v1.Service.HeadersEntryR\aheaders\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
 	"\aStartup\x12\x1e\n" +
 	"\n" +
 	"entrypoint\x18\x01 \x03(\tR\n" +
@@ -7449,7 +7529,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x12health_patience_ms\x18\x05 \x01(\rR\x10healthPatienceMs\x12\x14\n" +
 	"\x05shell\x18\x06 \x03(\tR\x05shell\x12 \n" +
 	"\fhas_on_build\x18\a \x01(\bR\n" +
-	"hasOnBuild\"\xb3\x05\n" +
+	"hasOnBuild\x12 \n" +
+	"\vstop_signal\x18\xb4\x01 \x01(\tR\n" +
+	"stopSignal\"\xb3\x05\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.forkyard.v1.Sandbox.StateR\x05state\x12\x1e\n" +
@@ -7477,7 +7559,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04LIVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06PAUSED\x10\x02\x12\b\n" +
-	"\x04LOST\x10\x03J\x04\b\x16\x10\x17\"\xc4\x01\n" +
+	"\x04LOST\x10\x03J\x04\b\x16\x10\x17\"\x88\x02\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\bR\x06parked\x12#\n" +
 	"\rprivate_bytes\x18\x02 \x01(\x04R\fprivateBytes\x12\x1d\n" +
@@ -7486,7 +7568,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\athreads\x18\x04 \x01(\rR\athreads\x12\x15\n" +
 	"\x06cpu_us\x18\x05 \x01(\x04R\x05cpuUs\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\tR\x04held\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xf6\x03\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12\x1c\n" +
+	"\toom_kills\x18\xb4\x01 \x01(\x04R\boomKills\x12$\n" +
+	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\"\xf6\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x18\n" +
@@ -7519,12 +7603,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
 	"\timpatient\x18F \x01(\bR\timpatient\x12\x18\n" +
-	"\apassive\x18K \x01(\bR\apassive\"C\n" +
+	"\apassive\x18K \x01(\bR\apassive\"q\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
 	"\x04host\x18\x96\x01 \x01(\tR\x04host\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x90\x05\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12,\n" +
+	"\aonly_if\x18\xb4\x01 \x01(\v2\x12.forkyard.v1.ImageR\x06onlyIf\"\xbe\x05\n" +
 	"\vForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
@@ -7540,7 +7625,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aown_key\x18\x97\x01 \x01(\bR\x06ownKey\x12\x1e\n" +
 	"\n" +
 	"build_step\x18\x98\x01 \x01(\bR\tbuildStep\x12@\n" +
-	"\adigests\x18\xaa\x01 \x03(\v2%.forkyard.v1.ForkRequest.DigestsEntryR\adigests\x1a9\n" +
+	"\adigests\x18\xaa\x01 \x03(\v2%.forkyard.v1.ForkRequest.DigestsEntryR\adigests\x12,\n" +
+	"\aonly_if\x18\xb4\x01 \x01(\v2\x12.forkyard.v1.ImageR\x06onlyIf\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
@@ -7700,12 +7786,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\b \x01(\tR\x03key\x1a7\n" +
 	"\tArgsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x01\n" +
 	"\x10NameImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x14\n" +
 	"\x05image\x18\x03 \x01(\tR\x05image\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"+\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12,\n" +
+	"\aonly_if\x18\xb4\x01 \x01(\v2\x12.forkyard.v1.ImageR\x06onlyIf\x12\x17\n" +
+	"\x06origin\x18\xb5\x01 \x01(\tR\x06origin\"+\n" +
 	"\x11ListImagesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"@\n" +
 	"\x12ListImagesResponse\x12*\n" +
@@ -7900,7 +7988,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\bPastLogs\x12(\n" +
-	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xa3\x02\n" +
+	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xb6\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x124\n" +
@@ -7912,7 +8000,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\vstdout_size\x18\b \x01(\x04R\n" +
 	"stdoutSize\x12\x1f\n" +
 	"\vstderr_size\x18\t \x01(\x04R\n" +
-	"stderrSize\"\xf6\x01\n" +
+	"stderrSize\x12\x11\n" +
+	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\"\xf6\x01\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
@@ -7949,7 +8038,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rResizeRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12+\n" +
-	"\x06window\x18\x03 \x01(\v2\x13.forkyard.v1.WindowR\x06window\"\xf8\x01\n" +
+	"\x06window\x18\x03 \x01(\v2\x13.forkyard.v1.WindowR\x06window\"\x97\x02\n" +
 	"\vCommandInfo\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x12\n" +
@@ -7957,7 +8046,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03env\x18\x04 \x03(\v2!.forkyard.v1.CommandInfo.EnvEntryR\x03env\x12\x18\n" +
 	"\aworkdir\x18\x05 \x01(\tR\aworkdir\x12\x10\n" +
 	"\x03tag\x18\x06 \x01(\tR\x03tag\x12\x10\n" +
-	"\x03pty\x18\a \x01(\bR\x03pty\x1a6\n" +
+	"\x03pty\x18\a \x01(\bR\x03pty\x12\x1d\n" +
+	"\tabandoned\x18\xb4\x01 \x01(\bR\tabandoned\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
@@ -8273,198 +8363,201 @@ var file_api_yard_proto_depIdxs = []int32{
 	8,   // 26: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	11,  // 27: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
 	112, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	11,  // 29: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	93,  // 30: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	111, // 31: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	111, // 32: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	21,  // 33: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	94,  // 34: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
-	95,  // 35: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	111, // 36: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	111, // 37: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	25,  // 38: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	112, // 39: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	112, // 40: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	112, // 41: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	14,  // 42: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 43: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	96,  // 44: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	14,  // 45: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	16,  // 46: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	18,  // 47: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	111, // 48: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 49: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	97,  // 50: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	98,  // 51: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	111, // 52: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	111, // 53: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	99,  // 54: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	100, // 55: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	35,  // 56: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 57: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 58: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	18,  // 59: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	101, // 60: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	111, // 61: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	18,  // 62: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	102, // 63: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
-	40,  // 64: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 65: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 66: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	103, // 67: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 68: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	17,  // 69: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	51,  // 70: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	104, // 71: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	105, // 72: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	52,  // 73: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	18,  // 74: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	106, // 75: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	111, // 76: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	62,  // 77: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	61,  // 78: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	64,  // 79: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	65,  // 80: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	70,  // 81: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	16,  // 82: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 83: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	70,  // 84: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	69,  // 85: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	107, // 86: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	112, // 87: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	66,  // 88: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	67,  // 89: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	112, // 90: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	65,  // 91: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	18,  // 92: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	18,  // 93: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	18,  // 94: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	18,  // 95: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	62,  // 96: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	108, // 97: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	75,  // 98: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	75,  // 99: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	18,  // 100: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	18,  // 101: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	109, // 102: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	18,  // 103: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 104: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	18,  // 105: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	18,  // 106: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	112, // 107: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	110, // 108: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	83,  // 109: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	83,  // 110: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	18,  // 111: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	12,  // 112: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	12,  // 113: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 114: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	27,  // 115: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	19,  // 116: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	29,  // 117: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	32,  // 118: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	33,  // 119: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	33,  // 120: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	33,  // 121: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	33,  // 122: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	36,  // 123: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	37,  // 124: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	19,  // 125: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 126: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	19,  // 127: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 128: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	38,  // 129: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	19,  // 130: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	29,  // 131: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	24,  // 132: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	19,  // 133: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	41,  // 134: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	42,  // 135: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	43,  // 136: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	44,  // 137: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	19,  // 138: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	45,  // 139: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	19,  // 140: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	47,  // 141: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	53,  // 142: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	54,  // 143: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	19,  // 144: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	55,  // 145: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	57,  // 146: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	26,  // 147: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	49,  // 148: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	60,  // 149: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	71,  // 150: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	72,  // 151: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	73,  // 152: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	74,  // 153: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	18,  // 154: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	77,  // 155: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	79,  // 156: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	80,  // 157: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	81,  // 158: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	81,  // 159: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	81,  // 160: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	81,  // 161: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	81,  // 162: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	82,  // 163: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	86,  // 164: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	28,  // 165: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 166: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	14,  // 167: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	30,  // 168: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	14,  // 169: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	34,  // 170: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	34,  // 171: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	34,  // 172: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	34,  // 173: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	16,  // 174: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	14,  // 175: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	16,  // 176: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	31,  // 177: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 178: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	23,  // 179: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	39,  // 180: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	66,  // 181: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	68,  // 182: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	25,  // 183: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 184: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	17,  // 185: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	17,  // 186: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	17,  // 187: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	17,  // 188: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	17,  // 189: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	46,  // 190: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 191: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	48,  // 192: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 193: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	34,  // 194: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 195: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	56,  // 196: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	58,  // 197: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 198: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	50,  // 199: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	63,  // 200: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	63,  // 201: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	59,  // 202: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	59,  // 203: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	59,  // 204: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	76,  // 205: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	78,  // 206: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	59,  // 207: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	59,  // 208: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	78,  // 209: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	84,  // 210: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	85,  // 211: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	59,  // 212: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	59,  // 213: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	59,  // 214: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	87,  // 215: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	165, // [165:216] is the sub-list for method output_type
-	114, // [114:165] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	17,  // 29: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
+	11,  // 30: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	93,  // 31: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	111, // 32: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	111, // 33: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	21,  // 34: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	94,  // 35: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	17,  // 36: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
+	95,  // 37: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	111, // 38: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	111, // 39: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	25,  // 40: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	112, // 41: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	112, // 42: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	112, // 43: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	14,  // 44: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 45: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	96,  // 46: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	14,  // 47: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	16,  // 48: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	18,  // 49: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	111, // 50: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 51: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	97,  // 52: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	98,  // 53: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	111, // 54: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	111, // 55: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	99,  // 56: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	100, // 57: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	35,  // 58: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 59: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 60: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	18,  // 61: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	101, // 62: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	111, // 63: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	18,  // 64: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	102, // 65: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	40,  // 66: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 67: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 68: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	103, // 69: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 70: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	17,  // 71: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
+	17,  // 72: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	51,  // 73: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	104, // 74: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	105, // 75: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	52,  // 76: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	18,  // 77: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	106, // 78: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	111, // 79: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	62,  // 80: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	61,  // 81: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	64,  // 82: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	65,  // 83: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	70,  // 84: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 85: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 86: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	70,  // 87: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	69,  // 88: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	107, // 89: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	112, // 90: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	66,  // 91: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	67,  // 92: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	112, // 93: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	65,  // 94: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 95: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 96: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 97: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 98: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	62,  // 99: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	108, // 100: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	75,  // 101: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	75,  // 102: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	18,  // 103: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 104: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	109, // 105: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 106: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 107: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 108: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 109: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	112, // 110: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	110, // 111: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	83,  // 112: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	83,  // 113: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 114: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 115: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 116: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 117: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	27,  // 118: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 119: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	29,  // 120: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	32,  // 121: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	33,  // 122: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	33,  // 123: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	33,  // 124: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	33,  // 125: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	36,  // 126: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	37,  // 127: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 128: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 129: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 130: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 131: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	38,  // 132: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 133: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	29,  // 134: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	24,  // 135: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	19,  // 136: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	41,  // 137: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	42,  // 138: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	43,  // 139: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	44,  // 140: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 141: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	45,  // 142: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 143: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	47,  // 144: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	53,  // 145: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	54,  // 146: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 147: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	55,  // 148: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	57,  // 149: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	26,  // 150: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	49,  // 151: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	60,  // 152: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	71,  // 153: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	72,  // 154: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	73,  // 155: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	74,  // 156: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 157: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	77,  // 158: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	79,  // 159: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	80,  // 160: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	81,  // 161: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	81,  // 162: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	81,  // 163: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	81,  // 164: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	81,  // 165: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	82,  // 166: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	86,  // 167: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	28,  // 168: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 169: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 170: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	30,  // 171: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 172: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	34,  // 173: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	34,  // 174: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	34,  // 175: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	34,  // 176: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 177: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 178: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 179: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	31,  // 180: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 181: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	23,  // 182: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	39,  // 183: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	66,  // 184: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	68,  // 185: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	25,  // 186: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 187: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	17,  // 188: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 189: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 190: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 191: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 192: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	46,  // 193: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 194: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	48,  // 195: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 196: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	34,  // 197: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 198: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	56,  // 199: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	58,  // 200: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 201: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	50,  // 202: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	63,  // 203: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	63,  // 204: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	59,  // 205: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	59,  // 206: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	59,  // 207: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	76,  // 208: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	78,  // 209: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	59,  // 210: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	59,  // 211: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	78,  // 212: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	84,  // 213: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	85,  // 214: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	59,  // 215: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	59,  // 216: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	59,  // 217: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	87,  // 218: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	168, // [168:219] is the sub-list for method output_type
+	117, // [117:168] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
