@@ -97,7 +97,7 @@ func (r *run) threads() map[int]uint32 {
 func (s *Sandbox) CatchUp(ctx context.Context) error { return s.call(ctx, s.commands.CatchUp) }
 
 // reviewDisplacement is for a sandbox that is being resumed.
-func (j *jobs) reviewDisplacement(away time.Duration, _ any) {
+func (j *jobs) reviewDisplacement(away time.Duration) {
 	s := j.sandbox
 	due := j.agenda.GetDueNs()
 	hadWork := s.services.Open() || len(j.agenda.GetBusySessions()) > 0 || due != 0 && time.Duration(due-s.clock.now()) < away

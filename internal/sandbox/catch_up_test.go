@@ -27,6 +27,7 @@ func TestJobsThatTheirHostHasPutAside(t *testing.T) {
 		"Ticking":               {"while True: time.sleep(0.1)", 2 * time.Second, false, false},
 		"DueMeanwhile":          {"time.sleep(1000)", time.Hour, true, true},
 		"DueLater":              {"time.sleep(10000)", time.Hour, true, false},
+		"AlarmDueMeanwhile":     {"signal.alarm(1000); signal.pause()", time.Hour, true, true}, // RE-2
 		"Serving":               {"signal.pause()", time.Hour, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -58,6 +58,8 @@ func (s forCommands) Network() *api.Network {
 	return s.network
 }
 
+func (s forCommands) AwaitsService() bool { return s.services.Open() }
+
 func (s forCommands) TakeServiceHarm() string { return s.services.TakeHarm() }
 
 func (s forCommands) TakeDiskFailure() (failed bool) {

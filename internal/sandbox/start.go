@@ -100,7 +100,7 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	s.commands = s.newTable(state.Commands, opts.Child && !own)
 	s.services = rt.services.NewTable(forServices{s}, s.id, s.spec.Services, state.Requests, opts.Child)
 	if !opts.Child {
-		s.jobs.reviewDisplacement(opts.Displaced, state.Commands)
+		s.jobs.reviewDisplacement(opts.Displaced)
 	}
 	s.gate.TryAcquire(wholeGate)
 	defer s.gate.Release(wholeGate)
@@ -194,7 +194,7 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	}
 	s.Disks.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
 	workdir := files.Absolute(s.spec.Workdir, "")
-	if len(manifest.State) > 0 {
+	if len(manifest.State) > 0 && !state.hasOnlyMarks() {
 		if len(state.Processes) == 0 { // only its files were saved
 			image = nil
 		}

@@ -51,7 +51,7 @@ func (t *Table) CatchUp(ctx context.Context) error {
 		var busy, due bool
 		err := t.Sandbox.Inside(ctx, func(r *Run) error {
 			if left > 0 {
-				busy, due = r.work(ctx, left)
+				busy, due = t.work(ctx, r, left)
 			}
 			return nil
 		})
@@ -96,13 +96,22 @@ func (t *Table) catchUpForInput(ctx context.Context, c *command, req *api.InputR
 	return t.CatchUp(ctx)
 }
 
-// work reports whether a program may have something to do now, or else has a timer that falls due within that time.
-func (r *Run) work(ctx context.Context, within time.Duration) (busy, due bool) {
-	idle, next, err := r.Processes.Idle()
-	if err != nil || !idle {
-		return true, false
+// work reports whether a program may have something to do now, or else has a timer or an answer that is due within that time.
+func (t *Table) work(ctx context.Context, r *Run, within time.Duration) (busy, due bool) {
+	used := t.Sandbox.CPUTime()
+	// Threads are read one by one, and the kernel holds bytes back for a moment. So nothing may run between two looks either.
+	for _, pause := range []time.Duration{0, timerInterval} {
+		if time.Sleep(pause); t.Sandbox.AwaitsService() || r.Jail.Network().Connections() > 0 {
+			return false, true
+		}
+		idle, next, err := r.Processes.Idle()
+		if err != nil || !idle || t.Sandbox.CPUTime() != used {
+			return true, false
+		} else if next < within {
+			return false, true
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, stall.Tolerated)
 	defer cancel()
-	return false, next < within || len(new(process.TimerWatch).Due(ctx, r.Processes, within)) > 0
+	return false, len((&process.TimerWatch{Thorough: true}).Due(ctx, r.Processes, within)) > 0
 }

@@ -32,6 +32,8 @@ type Sandbox interface {
 	// WhileStopped runs f with every thread stopped, unless that cannot be done in time.
 	WhileStopped(atMost time.Duration, f func(context.Context))
 	Parked() bool
+	// AwaitsService reports whether a program has a request open.
+	AwaitsService() bool
 	Wake(context.Context) error
 	WakeSoon()
 	CPUTime() time.Duration

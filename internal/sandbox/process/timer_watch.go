@@ -18,6 +18,9 @@ const alarmBit = 1 << (unix.SIGALRM - 1)
 
 // A TimerWatch finds the timers that are about to fall due in a sandbox that runs on. The zero value is ready for use.
 type TimerWatch struct {
+	// Thorough also finds an alarm that would kill its process, for which every process must be asked.
+	Thorough bool
+
 	answers map[int]timerAnswer // by process
 }
 
@@ -52,13 +55,13 @@ func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, within time.Duration) 
 			}
 		}
 		due = due || len(tids) > 0 && timerfdIsDue(pid, within)
-		if !due && mayHaveTimers(pid, status) {
+		if !due && w.mayHaveTimers(pid, status) {
 			answer := known[pid]
 			if time.Since(answer.at) > answerLife {
 				answer = answer.ask(ctx, s, pid)
 				status, _ = tracee.ReadFields(pid, "status") // it gives no answer if it has ended meanwhile
 			}
-			w.answers[pid], due = answer, answer.due(within) && mayHaveTimers(pid, status) || status.Uint("ShdPnd", 16)&alarmBit != 0
+			w.answers[pid], due = answer, answer.due(within) && w.mayHaveTimers(pid, status) || status.Uint("ShdPnd", 16)&alarmBit != 0
 		}
 		if due {
 			sessions = append(sessions, uint32(status.Uint("NSsid", 10)))
@@ -83,10 +86,9 @@ func timerfdIsDue(pid int, within time.Duration) bool {
 	return false
 }
 
-// mayHaveTimers overlooks an alarm that would kill its process.
-func mayHaveTimers(pid int, status tracee.Fields) bool {
+func (w *TimerWatch) mayHaveTimers(pid int, status tracee.Fields) bool {
 	timers, _ := tracee.ReadFile(pid, "timers")
-	return !isDead(status) && (timers != "" || status.Uint("SigCgt", 16)&alarmBit != 0)
+	return !isDead(status) && (w.Thorough || timers != "" || status.Uint("SigCgt", 16)&alarmBit != 0)
 }
 
 // ask brings an answer up to date, if the process can give one.

@@ -1,5 +1,7 @@
 """Limits, timers and files that differ from a container's. Each is a claim of docs/known-issues.md."""
 
+import socket
+
 import pytest
 
 from .rig import control, expect, same_after_a_fork, verdict
@@ -37,7 +39,10 @@ def test_a_long_snapshot_does_not_use_up_a_timeout(yard):
     with yard.create("base") as box:
         verdict(box.exec, "mkdir /r; cd /r; seq 70000 | xargs mkdir; for n in $(seq 70000); do echo $n >$n/f; done")
         command = box.start(tests)
-        box.snapshot()
+        box.exec("python3 -m http.server &>/dev/null & until curl -s localhost:8000; do sleep 0.1; done")
+        with box.forward(8000) as port, socket.create_connection(("127.0.0.1", port.port), 30):
+            box.exec("sleep 1")
+            box.snapshot()
         box.write("/done", "")
         expect("beside a snapshot", verdict(command.wait), "", "excused")
 
