@@ -8,6 +8,7 @@
 
 **Cause.** The first try's head is passed on early, to keep the stream alive, and the last try's is skipped (`sandbox/service/delay.go`).
 
-**Fix.** None has been tried. An early head without the service's own headers would be right, but would withhold them from every long stream.
+**Fix.** None has been tried. An early head without the service's own headers would be right, but would withhold them from every long stream, such as the id of an MCP session, with no fault at all.
+Breaking the stream off when the heads differ would end every pause and fork of a request to a server that gives each answer an id.
 
 **Expected to fail:** `test_a_stream_has_no_header_of_an_earlier_try`.

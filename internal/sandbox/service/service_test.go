@@ -112,7 +112,7 @@ func TestGivingUpARequestThatWasSentAgainIsHarm(t *testing.T) {
 		close(spared)
 	})))
 	p.linger = time.Minute
-	if res, err := p.client.Do(must(http.NewRequestWithContext(ctx, "GET", "http://model", nil))); err == nil {
+	if res, err := p.client.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, "http://model", nil))); err == nil {
 		res.Body.Close()
 		t.Fatal("it was answered")
 	}
