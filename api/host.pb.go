@@ -837,9 +837,11 @@ func (x *RecordCopy) GetRevision() int64 {
 }
 
 type Life struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ttl           *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Expires       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ttl     *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Expires *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires,proto3" json:"expires,omitempty"`
+	// For how long it has been over, without the waits that the janitor knows of.
+	Overdue       *durationpb.Duration `protobuf:"bytes,3,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,13 @@ func (x *Life) GetTtl() *durationpb.Duration {
 func (x *Life) GetExpires() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Expires
+	}
+	return nil
+}
+
+func (x *Life) GetOverdue() *durationpb.Duration {
+	if x != nil {
+		return x.Overdue
 	}
 	return nil
 }
@@ -1017,12 +1026,13 @@ const file_api_host_proto_rawDesc = "" +
 	"RecordCopy\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"i\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\x9e\x01\n" +
 	"\x04Life\x12+\n" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
-	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"F\n" +
+	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x123\n" +
+	"\aoverdue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\aoverdue\"F\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\x90\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\xc8\n" +
 	"\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +
@@ -1031,7 +1041,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x05Fetch\x12\x19.forkyard.v1.FetchRequest\x1a\x12.forkyard.v1.Empty\x12:\n" +
 	"\x05Pause\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x129\n" +
 	"\x04Park\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x129\n" +
-	"\aOverdue\x12\x16.forkyard.v1.HostBatch\x1a\x16.forkyard.v1.HostBatch\x129\n" +
+	"\aOverdue\x12\x16.forkyard.v1.HostBatch\x1a\x16.forkyard.v1.HostBatch\x126\n" +
+	"\bNoteWait\x12\x16.forkyard.v1.HostBatch\x1a\x12.forkyard.v1.Empty\x129\n" +
 	"\vListRunning\x12\x12.forkyard.v1.Empty\x1a\x16.forkyard.v1.HostBatch\x12<\n" +
 	"\aDestroy\x12\x16.forkyard.v1.HostBatch\x1a\x19.forkyard.v1.HostOutcomes\x12G\n" +
 	"\fTakeSnapshot\x12 .forkyard.v1.TakeSnapshotRequest\x1a\x15.forkyard.v1.Snapshot\x12D\n" +
@@ -1119,56 +1130,59 @@ var file_api_host_proto_depIdxs = []int32{
 	21, // 15: forkyard.v1.Answer.renewal:type_name -> forkyard.v1.Renewal
 	17, // 16: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
 	22, // 17: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	23, // 18: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	10, // 19: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	24, // 20: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
-	0,  // 21: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 22: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	7,  // 23: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	5,  // 24: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	7,  // 25: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	7,  // 26: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	7,  // 27: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	25, // 28: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	7,  // 29: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	26, // 30: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	27, // 31: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	28, // 32: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	29, // 33: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	30, // 34: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	30, // 35: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	3,  // 36: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
-	4,  // 37: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
-	25, // 38: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	6,  // 39: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	7,  // 40: forkyard.v1.Host.Drain:input_type -> forkyard.v1.HostBatch
-	31, // 41: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 42: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	11, // 43: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	11, // 44: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	25, // 45: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	11, // 46: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	11, // 47: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	7,  // 48: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	7,  // 49: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	11, // 50: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	32, // 51: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	33, // 52: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	33, // 53: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	34, // 54: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	35, // 55: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	35, // 56: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	36, // 57: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
-	25, // 58: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
-	37, // 59: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	25, // 60: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	7,  // 61: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	20, // 62: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	42, // [42:63] is the sub-list for method output_type
-	21, // [21:42] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 18: forkyard.v1.Life.overdue:type_name -> google.protobuf.Duration
+	23, // 19: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	10, // 20: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	24, // 21: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
+	0,  // 22: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 23: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	7,  // 24: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	5,  // 25: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	7,  // 26: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	7,  // 27: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	7,  // 28: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	7,  // 29: forkyard.v1.Host.NoteWait:input_type -> forkyard.v1.HostBatch
+	25, // 30: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	7,  // 31: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	26, // 32: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	27, // 33: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	28, // 34: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	29, // 35: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	30, // 36: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	30, // 37: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	3,  // 38: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
+	4,  // 39: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
+	25, // 40: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	6,  // 41: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	7,  // 42: forkyard.v1.Host.Drain:input_type -> forkyard.v1.HostBatch
+	31, // 43: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 44: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	11, // 45: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	11, // 46: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	25, // 47: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	11, // 48: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	11, // 49: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	7,  // 50: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	25, // 51: forkyard.v1.Host.NoteWait:output_type -> forkyard.v1.Empty
+	7,  // 52: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	11, // 53: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	32, // 54: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	33, // 55: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	33, // 56: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	34, // 57: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	35, // 58: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	35, // 59: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	36, // 60: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
+	25, // 61: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
+	37, // 62: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	25, // 63: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	7,  // 64: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	20, // 65: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	44, // [44:66] is the sub-list for method output_type
+	22, // [22:44] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }

@@ -47,6 +47,8 @@ const (
 	HostParkProcedure = "/forkyard.v1.Host/Park"
 	// HostOverdueProcedure is the fully-qualified name of the Host's Overdue RPC.
 	HostOverdueProcedure = "/forkyard.v1.Host/Overdue"
+	// HostNoteWaitProcedure is the fully-qualified name of the Host's NoteWait RPC.
+	HostNoteWaitProcedure = "/forkyard.v1.Host/NoteWait"
 	// HostListRunningProcedure is the fully-qualified name of the Host's ListRunning RPC.
 	HostListRunningProcedure = "/forkyard.v1.Host/ListRunning"
 	// HostDestroyProcedure is the fully-qualified name of the Host's Destroy RPC.
@@ -93,6 +95,8 @@ type HostClient interface {
 	Park(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	// Overdue returns those of the batch's lives that are over without the time for which their owners were kept waiting here.
 	Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error)
+	// NoteWait says that the owner of the batch's sandboxes has `waited` for a call that has yet to end.
+	NoteWait(context.Context, *api.HostBatch) (*api.Empty, error)
 	// ListRunning returns the sandboxes that are here now, and needs no etcd.
 	ListRunning(context.Context, *api.Empty) (*api.HostBatch, error)
 	// Destroy kills sandboxes and then deletes their records or tombstones.
@@ -166,6 +170,12 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+HostOverdueProcedure,
 			connect.WithSchema(hostMethods.ByName("Overdue")),
+			connect.WithClientOptions(opts...),
+		),
+		noteWait: connect.NewClient[api.HostBatch, api.Empty](
+			httpClient,
+			baseURL+HostNoteWaitProcedure,
+			connect.WithSchema(hostMethods.ByName("NoteWait")),
 			connect.WithClientOptions(opts...),
 		),
 		listRunning: connect.NewClient[api.Empty, api.HostBatch](
@@ -264,6 +274,7 @@ type hostClient struct {
 	pause        *connect.Client[api.HostBatch, api.HostOutcomes]
 	park         *connect.Client[api.HostBatch, api.HostOutcomes]
 	overdue      *connect.Client[api.HostBatch, api.HostBatch]
+	noteWait     *connect.Client[api.HostBatch, api.Empty]
 	listRunning  *connect.Client[api.Empty, api.HostBatch]
 	destroy      *connect.Client[api.HostBatch, api.HostOutcomes]
 	takeSnapshot *connect.Client[api.TakeSnapshotRequest, api.Snapshot]
@@ -337,6 +348,15 @@ func (c *hostClient) Park(ctx context.Context, req *api.HostBatch) (*api.HostOut
 // Overdue calls forkyard.v1.Host.Overdue.
 func (c *hostClient) Overdue(ctx context.Context, req *api.HostBatch) (*api.HostBatch, error) {
 	response, err := c.overdue.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// NoteWait calls forkyard.v1.Host.NoteWait.
+func (c *hostClient) NoteWait(ctx context.Context, req *api.HostBatch) (*api.Empty, error) {
+	response, err := c.noteWait.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -481,6 +501,8 @@ type HostHandler interface {
 	Park(context.Context, *api.HostBatch) (*api.HostOutcomes, error)
 	// Overdue returns those of the batch's lives that are over without the time for which their owners were kept waiting here.
 	Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error)
+	// NoteWait says that the owner of the batch's sandboxes has `waited` for a call that has yet to end.
+	NoteWait(context.Context, *api.HostBatch) (*api.Empty, error)
 	// ListRunning returns the sandboxes that are here now, and needs no etcd.
 	ListRunning(context.Context, *api.Empty) (*api.HostBatch, error)
 	// Destroy kills sandboxes and then deletes their records or tombstones.
@@ -550,6 +572,12 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		HostOverdueProcedure,
 		svc.Overdue,
 		connect.WithSchema(hostMethods.ByName("Overdue")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostNoteWaitHandler := connect.NewUnaryHandlerSimple(
+		HostNoteWaitProcedure,
+		svc.NoteWait,
+		connect.WithSchema(hostMethods.ByName("NoteWait")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostListRunningHandler := connect.NewUnaryHandlerSimple(
@@ -652,6 +680,8 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 			hostParkHandler.ServeHTTP(w, r)
 		case HostOverdueProcedure:
 			hostOverdueHandler.ServeHTTP(w, r)
+		case HostNoteWaitProcedure:
+			hostNoteWaitHandler.ServeHTTP(w, r)
 		case HostListRunningProcedure:
 			hostListRunningHandler.ServeHTTP(w, r)
 		case HostDestroyProcedure:
@@ -715,6 +745,10 @@ func (UnimplementedHostHandler) Park(context.Context, *api.HostBatch) (*api.Host
 
 func (UnimplementedHostHandler) Overdue(context.Context, *api.HostBatch) (*api.HostBatch, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.Overdue is not implemented"))
+}
+
+func (UnimplementedHostHandler) NoteWait(context.Context, *api.HostBatch) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Host.NoteWait is not implemented"))
 }
 
 func (UnimplementedHostHandler) ListRunning(context.Context, *api.Empty) (*api.HostBatch, error) {

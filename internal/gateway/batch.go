@@ -118,6 +118,7 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 	defer stream.close()
 
 	b := &batch{Gateway: g, req: req, kind: kind, selection: g.ledger.Select(kind, req.Key, req.Labels), act: act, send: stream.send, cancel: cancel}
+	defer b.stopLives(ctx)()
 	if ids := slices.Compact(slices.Sorted(slices.Values(req.Ids))); len(ids) > 0 {
 		b.total.Store(int64(len(ids)))
 		b.follow(ctx, ids, nil)
@@ -140,6 +141,7 @@ type batch struct {
 	send      func(*api.Progress) error
 	cancel    context.CancelCauseFunc
 	total     atomic.Int64
+	waiting   waiting
 }
 
 // allLabelled acts on the labels' sandboxes. Its last listing follows the close of the selection, so no other try can find more.
@@ -229,6 +231,7 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 				}
 				return n < maxRounds
 			})
+			b.waiting.noteOutcomes(outcomes)
 			for part := range slices.Chunk(outcomes, maxOutcomes) {
 				if err := b.send(&api.Progress{Total: uint64(b.total.Load()), Outcomes: part}); err != nil {
 					b.cancel(err)
@@ -245,6 +248,7 @@ func (b *batch) follow(ctx context.Context, ids []string, records []*ledger.Sand
 				return
 			}
 		}
+		b.noteFound(records)
 		b.act(ctx, b.req, b.unlessFailed(records, report), report)
 		ids, records, moved = moved, nil, nil
 	}

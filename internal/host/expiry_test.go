@@ -1,6 +1,8 @@
 package host
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +11,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 func TestALifeDoesNotCountTheTimeThatItsOwnerWaited(t *testing.T) {
@@ -34,6 +38,12 @@ func TestALifeDoesNotCountTheTimeThatItsOwnerWaited(t *testing.T) {
 		"a quick call":  {call(time.Second / 2), ttl},
 		"a slow save":   {call(8 * time.Second), ttl + 8*time.Second},
 		"a long resume": {call(95 * time.Second), ttl + 95*time.Second},
+		"the rest of a batch (OU-10, OU-14)": {func(h *Host) {
+			for began := time.Now(); time.Since(began) < time.Minute; {
+				time.Sleep(time.Second)
+				_, _ = h.NoteWait(t.Context(), &api.HostBatch{Ids: []string{"s"}, Waited: durationpb.New(time.Since(began))})
+			}
+		}, ttl + time.Minute + ledger.WaitAhead},
 		"outages that recur": {func(h *Host) {
 			for range 4 {
 				outage(h)
@@ -60,6 +70,42 @@ func TestALifeDoesNotCountTheTimeThatItsOwnerWaited(t *testing.T) {
 					t.Errorf("it lived for %v, and not %v", lived, test.lives)
 				}
 			})
+		})
+	}
+}
+
+// absentStore refuses every read until it is back, or lets them hang.
+type absentStore struct {
+	blob.Store
+	back  time.Time
+	hangs bool
+}
+
+func (s absentStore) Get(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	if s.hangs {
+		sleep(ctx, time.Until(s.back))
+	}
+	if time.Now().Before(s.back) {
+		return nil, errors.New("no connection")
+	}
+	return nil, blob.ErrNotFound
+}
+
+// OU-13.
+func TestAnAbsentStoreUsesUpNoLifeOnAHostThatReadsNothing(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const ttl = 20 * time.Second
+			began := time.Now()
+			h := &Host{life: t.Context(), all: []*instance{{}}, config: Config{Store: absentStore{back: began.Add(time.Minute), hangs: hangs}}}
+			go h.noteAbsentStore()
+			lives := map[string]*api.Life{"s": {Ttl: durationpb.New(ttl), Expires: timestamppb.New(began.Add(ttl))}}
+			for time.Sleep(ttl); len(h.overdue(lives)) == 0 && time.Since(began) < time.Hour; {
+				time.Sleep(time.Second / 10)
+			}
+			if lived := time.Since(began); (lived - time.Minute - ttl).Abs() > 2*leastWait {
+				t.Errorf("the store hangs: %v; it lived for %v", hangs, lived)
+			}
 		})
 	}
 }

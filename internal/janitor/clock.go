@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -25,6 +26,7 @@ const longestGap = 4 * failoverInterval
 type clock struct {
 	members *ledger.Members
 	wall    func() time.Time
+	checked atomic.Pointer[checked]
 
 	mu     sync.Mutex
 	seen   []sighting // oldest first
@@ -114,12 +116,16 @@ func (c *clock) inherit(ages []ledger.Age) bool {
 func (j *Janitor) tick() func(context.Context) error {
 	var last int64
 	return func(ctx context.Context) error {
-		served, err := j.ledger.LastServed(ctx)
-		if err == nil && (served != last || served == 0) {
+		progress, err := j.ledger.GetProgress(ctx)
+		if err != nil {
+			return err
+		}
+		j.clock.check(progress)
+		if served := progress.LastServed; served != last || served == 0 {
 			last = served
 			j.clock.note()
 		}
-		return err
+		return nil
 	}
 }
 
@@ -127,7 +133,7 @@ func (j *Janitor) tick() func(context.Context) error {
 func (j *Janitor) handOnAges() func(context.Context) error {
 	inherited := false
 	return func(ctx context.Context) error {
-		if inherited && j.isFirst() {
+		if inherited && j.isFirst() && !j.clock.inDoubt() {
 			return j.ledger.PutAges(ctx, j.clock.ages())
 		} else if inherited {
 			return nil
@@ -149,12 +155,41 @@ func (c *clock) IsFenced(incarnation string) bool {
 
 // Over implements ledger.Clock.
 func (c *clock) Over(rev int64, life time.Duration, end time.Time) bool {
+	age, known := c.age(rev)
+	return known && age >= life && !end.After(c.wall())
+}
+
+// age returns how much time has counted since rev was written, at least.
+func (c *clock) age(rev int64) (_ time.Duration, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if end.After(c.wall()) {
-		return false
-	}
 	// It was written no later than the first sighting that includes it.
 	after, _ := slices.BinarySearchFunc(c.seen, rev, func(s sighting, rev int64) int { return cmp.Compare(s.rev, rev) })
-	return after < len(c.seen) && time.Since(c.seen[after].at)-c.blindLocked(time.Now()) >= life
+	if after == len(c.seen) || c.inDoubt() {
+		return 0, false
+	}
+	return time.Since(c.seen[after].at) - c.blindLocked(time.Now()), true
+}
+
+// A restore of etcd undoes renewals, and gives its revisions anew. So all ages then begin again.
+
+// checked is what etcd last said of its progress, and when.
+type checked struct {
+	ledger.Progress
+	at time.Time
+}
+
+// check takes in what etcd has just said.
+func (c *clock) check(now ledger.Progress) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := c.checked.Swap(&checked{now, time.Now()}); last != nil && !now.Follows(last.Progress) {
+		c.seen = nil
+	}
+}
+
+// inDoubt reports whether there has been time for a restore since the last check.
+func (c *clock) inDoubt() bool {
+	last := c.checked.Load()
+	return last != nil && time.Since(last.at) > longestGap
 }

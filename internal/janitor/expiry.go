@@ -98,10 +98,15 @@ func (j *Janitor) expire(ctx context.Context) error {
 
 // judge returns those of the running sandboxes that are to be destroyed.
 func (e *expiry) judge(ctx context.Context, overdue []*ledger.Sandbox) (doomed []*ledger.Sandbox) {
-	byHost := map[ledger.IncarnationID][]*ledger.Sandbox{}
+	byHost, lives := map[ledger.IncarnationID][]*ledger.Sandbox{}, batchOf(overdue).Lives
 	e.refusals.mu.Lock()
 	for _, s := range overdue {
-		if !e.silent[s.Incarnation] && ledger.HadItsTime(s.TTL, s.Expires, &e.refusals.waits, e.refusals.of(s.Incarnation)) {
+		rev, length := s.Life()
+		age, _ := e.clock.age(rev)
+		life := lives[s.ID]
+		life.Overdue = durationpb.New(age - length)
+		if counted := ledger.Overdue(life, &e.refusals.waits, e.refusals.of(s.Incarnation)); counted >= 0 && !e.silent[s.Incarnation] {
+			life.Overdue = durationpb.New(counted)
 			byHost[s.Incarnation] = append(byHost[s.Incarnation], s)
 		}
 	}
@@ -111,6 +116,9 @@ func (e *expiry) judge(ctx context.Context, overdue []*ledger.Sandbox) (doomed [
 	for id, sandboxes := range byHost {
 		calls.Go(func() error {
 			asked := batchOf(sandboxes)
+			for id := range asked.Lives {
+				asked.Lives[id] = lives[id]
+			}
 			agreed, err := askHost(ctx, e.Janitor, id, "expiries", apiconnect.HostClient.Overdue, asked, hostTimeout)
 			if connect.CodeOf(err) == connect.CodeUnimplemented { // it is of an earlier release
 				agreed, err = asked, nil

@@ -24,9 +24,8 @@ const LapsedLife = 24 * time.Hour
 func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox) []*Sandbox) error {
 	now := clock.Now()
 	// An index entry is written only when the end changes. One that is not on the page has just been.
-	over := func(page map[string]int64, prefix, id string, life time.Duration, end time.Time) bool {
-		rev, listed := page[prefix+timeKey(end)+id]
-		return listed && !end.IsZero() && clock.Over(rev, life, end)
+	over := func(rev int64, life time.Duration, end time.Time) bool {
+		return rev != 0 && !end.IsZero() && clock.Over(rev, life, end)
 	}
 	sandboxesErr := l.sweep(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
 		records, err := l.GetSandboxes(ctx, idsUnder(suffixes(pairs, sandboxExpiryPrefix, timeLen)))
@@ -39,9 +38,11 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 			case s == nil || s.Destroyed || !s.mortal():
 				return false
 			case s.group != nil:
-				return clock.Over(cmp.Or(s.lifeRev, s.Rev), s.life(), s.Expires)
+				s.renewedRev = cmp.Or(s.lifeRev, s.Rev)
+			default:
+				s.renewedRev = page[sandboxExpiryPrefix+timeKey(s.Expires)+s.ID]
 			}
-			return over(page, sandboxExpiryPrefix, s.ID, s.life(), s.Expires)
+			return over(s.renewedRev, s.life(), s.Expires)
 		}
 		var running, ended []*Sandbox
 		var lapses []Commit
@@ -73,7 +74,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 		var commits []Commit
 		page := revisions(pairs)
 		for _, s := range records {
-			if over(page, snapshotExpiryPrefix, s.ID, s.Expires.Sub(s.Created), s.Expires) {
+			if over(page[snapshotExpiryPrefix+timeKey(s.Expires)+s.ID], s.Expires.Sub(s.Created), s.Expires) {
 				commits = append(commits, Commit{Delete: []Record{s}})
 			}
 		}
@@ -81,6 +82,9 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 	})
 	return errors.Join(sandboxesErr, snapshotsErr)
 }
+
+// Life returns the revision at which the life began that Expire has given to its judge, and its length.
+func (s *Sandbox) Life() (rev int64, length time.Duration) { return s.renewedRev, s.life() }
 
 // destroyUnchanged passes over a sandbox that has been written since it was read. It is judged again in the next round.
 func (l *Ledger) destroyUnchanged(ctx context.Context, records []*Sandbox) error {

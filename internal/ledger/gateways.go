@@ -99,9 +99,3 @@ func (l *Ledger) NoteServing(ctx context.Context) error {
 	_, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(clusterKey)}, Then: []kv.Op{kv.Put(servedKey, nil)}})
 	return err
 }
-
-// LastServed returns the revision of the last NoteServing. It is zero if all gateways have been of releases without that.
-func (l *Ledger) LastServed(ctx context.Context) (int64, error) {
-	reply, err := l.readOne(ctx, kv.Get(servedKey))
-	return reply.One().Rev, err
-}

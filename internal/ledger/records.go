@@ -99,6 +99,8 @@ type Sandbox struct {
 	// group is nil if it has a record of its own. lifeRev is when a member's Expires was written, unless that was at Rev.
 	group   *groupRef
 	lifeRev int64
+	// renewedRev is when Expires was written. Only Expire knows that.
+	renewedRev int64
 }
 
 // Paused reports whether the sandbox is on no host.
