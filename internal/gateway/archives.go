@@ -9,7 +9,7 @@ import (
 )
 
 func (g guest) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) {
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) {
 		res, err := p.guest.WriteArchive(ctx, req)
 		return res, api.OlderRelease(err)
 	})

@@ -67,6 +67,8 @@ type Gateway struct {
 	noOpenEgress bool
 	// wrongCluster is what watchCluster last found.
 	wrongCluster atomic.Bool
+	// pinFailed is when pin last gave up on etcd.
+	pinFailed atomic.Pointer[time.Time]
 	// routes remembers each sandbox's host, so that a call needs no etcd read.
 	routes *otter.Cache[string, *peer]
 

@@ -39,7 +39,11 @@ func relay[T any](p *peer, stream *connect.ServerStreamForClient[T], send func(*
 }
 
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
-	if req.Target != nil && req.Target.Key == "" {
+	pin := func() {}
+	if req.Target.GetKey() != "" && !req.CheckKey { // a key that a user has chosen runs anew once its command is undone
+		pin = func() { g.pin(ctx, req.Target) }
+	}
+	if pin(); req.Target != nil && req.Target.Key == "" {
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
 	}
 	if req.Keep != nil || req.Shell != "" {
@@ -49,7 +53,10 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	}
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
 	f.onStarted = func(*api.Started) { req.Stdin = nil } // no retry needs it
-	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) { return p.guest.Exec(ctx, req) })
+	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) {
+		pin() // etcd may be back
+		return p.guest.Exec(ctx, req)
+	})
 }
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
@@ -211,15 +218,15 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 }
 
 func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Input(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Input(ctx, req) })
 }
 
 func (g guest) Signal(ctx context.Context, req *api.SignalRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Signal(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Signal(ctx, req) })
 }
 
 func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Resize(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Resize(ctx, req) })
 }
 
 func (g guest) ListCommands(ctx context.Context, req *api.Target) (*api.ListCommandsResponse, error) {
@@ -229,7 +236,7 @@ func (g guest) ListCommands(ctx context.Context, req *api.Target) (*api.ListComm
 }
 
 func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.WriteFile(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.WriteFile(ctx, req) })
 }
 
 func (g guest) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
@@ -241,13 +248,13 @@ func (g guest) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDirR
 }
 
 func (g guest) MakeDir(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.MakeDir(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.MakeDir(ctx, req) })
 }
 
 func (g guest) Remove(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Remove(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Remove(ctx, req) })
 }
 
 func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestResponse, error) {
-	return ask(ctx, g.Gateway, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Move(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Move(ctx, req) })
 }

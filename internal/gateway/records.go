@@ -96,7 +96,7 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 		if err != nil {
 			return nil, err
 		}
-		if owner.State == ledger.Dead {
+		if g.pin(ctx, req.Target); owner.State == ledger.Dead {
 			if err := g.renewAhead(ctx, *record, req); errors.Is(err, ledger.ErrConflict) {
 				continue
 			} else if err != nil {
@@ -242,6 +242,7 @@ func (g *Gateway) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.
 		if err := g.ledger.CheckRewrite(record); err != nil {
 			return nil, err
 		}
+		g.pin(ctx, req.Target)
 	}
 	// The host checks the generation, after it has looked for the key: a retry
 	// carries the generation that its own first try has raised.

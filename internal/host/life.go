@@ -171,6 +171,10 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 		h.governor.ExpectWork(api.Rush(len(admitted), h.given.Cores), 0)
 	}
 	return h.batch(ctx, req.Ids, func(boxes []*box) ([]*api.Outcome, error) {
+		wasLost := map[*box]bool{}
+		for _, b := range boxes {
+			wasLost[b] = b.record != nil && !b.record.Paused()
+		}
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
 		h.prefetchResumedLocked(claimed)
 		fit, done := h.whileFit(req.Elsewhere)
@@ -206,7 +210,11 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			if tried && b.live.Load() == nil && api.KindOf(err) != api.Moved {
 				// If this fails it stays ours, and the next call tries to start it.
 				_ = h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
-					next.Unclaim()
+					if wasLost[b] && !req.Salvaged { // salvaged files have become its saved state
+						next.LoseAgain()
+					} else {
+						next.Unclaim()
+					}
 					return ledger.Commit{}, nil
 				})
 			}

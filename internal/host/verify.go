@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -135,7 +136,10 @@ func (h *Host) checkRollback(ctx context.Context, b *box, req *api.RollbackReque
 	}
 	failure := failureOf(err)
 	if kind := failure.GetKind(); kind != api.Corrupt && kind != api.Incompatible && kind != api.LimitExceeded {
-		return ctx.Err()
+		if req.Force || errors.Is(err, errors.ErrUnsupported) {
+			err = nil
+		}
+		return cmp.Or(ctx.Err(), err)
 	}
 	if now, err := h.ledger.GetSnapshot(ctx, id); err != nil || !now.Root.Equal(snap.Root) {
 		return nil // it has been compacted or deleted meanwhile

@@ -13,7 +13,7 @@ func (s *Sandbox) Claim(host IncarnationID, key string) {
 	if !s.Paused() {
 		s.Generation++ // Commit refuses this unless it has Failed, or its last host is fenced
 	}
-	s.Displaced = s.Paused() && s.Displaced // it is paused like that again if it cannot start
+	s.Displaced, s.OnHold = s.Paused() && s.Displaced, s.Paused() && s.OnHold // it is paused like that again if it cannot start
 	s.Incarnation, s.Epoch, s.Running, s.Failed = host, s.Epoch+1, s.Root.Packs, nil
 	s.NoteResume(key)
 	s.RestartTTL()
@@ -21,6 +21,12 @@ func (s *Sandbox) Claim(host IncarnationID, key string) {
 
 // Unclaim pauses a sandbox that has not started since its claim, which can then be repeated.
 func (s *Sandbox) Unclaim() { s.Incarnation, s.ResumeKey = "", "" }
+
+// LoseAgain is Unclaim for a sandbox that was lost before its claim. Nobody has accepted its saved state yet.
+func (s *Sandbox) LoseAgain() {
+	s.Lose(&api.Failure{Kind: api.SandboxLost, Message: "it could not be started after its loss"})
+	s.ResumeKey = ""
+}
 
 // HandBack is Unclaim, also for a new child, which no client will think to resume.
 func (s *Sandbox) HandBack() {

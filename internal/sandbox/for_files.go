@@ -39,6 +39,9 @@ func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, 
 	})
 }
 
+func (s forFiles) NoteFailure(key string, how uint64)  { s.commands.NoteFailure(key, how) }
+func (s forFiles) FailureOf(key string) (uint64, bool) { return s.commands.FailureOf(key) }
+
 func (s forFiles) ExplainDamage(ctx context.Context, use func() error) error {
 	return s.rt.cfg.Files.Explain(ctx, use)
 }

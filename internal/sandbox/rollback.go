@@ -2,19 +2,25 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// TryRollback restores root on trial, with the sandbox's limits, while the sandbox runs on. It fails only if root is
-// damaged or will not restore. Whatever else goes wrong can pass, and then a later start succeeds.
+// TryRollback restores root on trial, with the sandbox's limits, while the sandbox runs on. It succeeds only if root
+// has restored, as a rollback cannot be undone.
 func (s *Sandbox) TryRollback(ctx context.Context, root snapshot.Root) error {
 	err := s.trials.restore(ctx, &Capture{Root: root}, forRollback)
-	if willNotRestore(err) {
+	switch {
+	case errors.Is(err, errRebuilt) || ctx.Err() != nil:
+		return ctx.Err()
+	case willNotRestore(err):
 		return err
+	case errors.Is(err, errNoRoom):
+		return api.Errorf(api.Refused, "the host has no room to try whether the snapshot restores, so the sandbox is as it was; ask again, or with `force`")
 	}
-	return ctx.Err()
+	return api.Errorf(api.Unavailable, "the trial of the snapshot was spoilt, so the sandbox is as it was: %v", err)
 }
 
 // willNotRestore reports whether a trial of a stored state has failed in a way that does not pass.

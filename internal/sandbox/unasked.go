@@ -17,19 +17,21 @@ type quiet struct {
 	since time.Time
 	// due is as in Agenda.
 	due int64
+	// carried is as in command.Table.
+	carried uint64
 	// connected says that something from outside may rouse it.
 	connected, parked bool
 }
 
 // NewUnasked is for a sandbox that has just started from its saved state.
 func NewUnasked(s *Sandbox) *Unasked {
-	return &Unasked{sandbox: s, saved: quiet{since: time.Now(), connected: s.inheritedMemory > 0}}
+	return &Unasked{sandbox: s, saved: quiet{since: time.Now(), carried: s.commands.Carried(), connected: s.inheritedMemory > 0}}
 }
 
 // Changed reports whether the sandbox may differ from its saved state.
 func (u *Unasked) Changed() bool {
 	now, was := u.sandbox.Activity(), u.saved
-	if u.sandbox.inCall() || now.LastCall.After(was.since) {
+	if u.sandbox.inCall() || now.LastCall.After(was.since) || u.sandbox.commands.Carried() != was.carried {
 		return true
 	}
 	if was.parked && now.ResidentSince.Before(was.since) {
@@ -57,7 +59,7 @@ func (u *Unasked) Begin(ctx context.Context, callOff func(), yields bool) (*Capt
 	}
 	r := s.current()
 	connected := func() bool { return s.services.Open() || r != nil && r.jail.Network().Connections() > 0 }
-	u.captured = quiet{since: time.Now(), connected: connected(), parked: r == nil}
+	u.captured = quiet{since: time.Now(), carried: s.commands.Carried(), connected: connected(), parked: r == nil}
 	c, err := s.BeginSnapshot(ctx)
 	if err == nil {
 		u.captured.due, u.captured.connected = c.due, u.captured.connected || connected()

@@ -34,7 +34,6 @@
 - Clients of afa1f0ce are protected in batches. They send no key with the other calls.
 - Above two thirds of etcd's quota, a pause or a resume that changes nothing does without its key. Above five sixths so does a batch by label, and any call with nothing to do.
 - A late try of a call that has succeeded in a sandbox does nothing there, but resumes it if it is paused without a hold. Expected to fail: `test_a_late_try_ends_no_pause`.
-- BY-5, from the check of f41f8997: a call on one sandbox that fails spends no key, so only its generation stops a late try. One by id alone that was answered `SandboxLost` can land after the resume.
-  Noting such keys in the record would refuse `forkyard exec --key` after a resume, and was not tried. Expected to fail: `test_a_write_that_was_answered_as_lost_does_not_land_later`.
+- BY-5 has [its own entry](late-try-by-id.md).
 
 **Tests.** `TestNoCallActsAfterItsAnswer` (test/bugs) goes through the API's calls, and fails for one that has no case. `internal/gateway/late_tries_test.go`, `test_no_call_of_a_trainer_harms_the_next_one`, and `test/model/calls.pml`.

@@ -8,10 +8,10 @@
 
 **Cause.** The trial is left out for the state that a sandbox started from, though this one had never restored its processes. And that start left nothing to the warden.
 
-**Fix.** Such a sandbox gets the trial, and leaves its files under its new generation.
+**Fix.** Such a sandbox gets the trial, and leaves its files under its new generation. A rollback whose trial has no room is `Refused`, and one whose trial a fault has spoilt is repeated.
 
-**Cost.** One trial.
+**Cost.** One trial. On a host with no room for it, a rollback needs `force`.
 
-**Limits.** By reading, a rollback whose trial has no room still goes ahead untried. A sandbox that lost its processes at a wake runs on scratch, which a crash does not leave, until it is next paused.
+**Limits.** A sandbox that lost its processes at a wake runs on scratch, which a crash does not leave, until it is next paused.
 
-**Tests.** `TestProcessesThatCannotBeRestoredLeaveTheFiles/ASnapshotBeyondItsLimits`, `test_a_fork_of_files_alone_is_salvaged_too`.
+**Tests.** `IsNotQueuedForByARollback`, `TestProcessesThatCannotBeRestoredLeaveTheFiles/ASnapshotBeyondItsLimits`, `test_a_fork_of_files_alone_is_salvaged_too`.

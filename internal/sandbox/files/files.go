@@ -33,6 +33,9 @@ type Sandbox interface {
 
 	// TellOfMarks fails if the caller has yet to learn that a background job may have been harmed.
 	TellOfMarks(kind, path string, accepted bool) error
+	// NoteFailure and FailureOf keep a number for the key of a call that has failed.
+	NoteFailure(key string, how uint64)
+	FailureOf(key string) (how uint64, failed bool)
 	// ExplainDamage runs use, and turns an EIO from inherited data that is missing or damaged into chunk.ErrCorrupt.
 	ExplainDamage(ctx context.Context, use func() error) error
 	// WatchCopy is for what may copy an inherited file up.
@@ -60,6 +63,9 @@ func (c *Calls) call(ctx context.Context, key, name string, lastFlag int, f func
 		return err
 	}
 	return c.Sandbox.Call(ctx, key, func(ctx context.Context, root Root) error {
+		if err := c.earlierFailure(key, name); err != nil {
+			return err
+		}
 		err := c.Host.inTurn(ctx, c.Turn, func() error {
 			return c.Sandbox.ExplainDamage(ctx, func() error {
 				if err := root.checkLinks(name, lastFlag); err != nil {
@@ -71,8 +77,32 @@ func (c *Calls) call(ctx context.Context, key, name string, lastFlag int, f func
 		if errors.Is(err, chunk.ErrCorrupt) {
 			return api.Errorf(api.Corrupt, "%s: %v", name, err)
 		}
+		c.noteFailure(key, err)
 		return fileError(name, err)
 	})
+}
+
+// noteFailure spends the key of a call that its caller will not repeat, with the kind of its failure and any errno.
+func (c *Calls) noteFailure(key string, err error) {
+	kind := api.KindOf(fileError("", err))
+	if key != "" && (kind == api.NotFound || kind == api.AlreadyExists || kind == api.Invalid || kind == api.LimitExceeded) {
+		errno, _ := errors.AsType[unix.Errno](err)
+		c.Sandbox.NoteFailure(key, uint64(kind)<<32|uint64(errno))
+	}
+}
+
+func (c *Calls) earlierFailure(key, name string) error {
+	if key == "" {
+		return nil
+	}
+	switch how, failed := c.Sandbox.FailureOf(key); {
+	case !failed:
+		return nil
+	case uint32(how) != 0:
+		return fileError(name, unix.Errno(uint32(how)))
+	default:
+		return api.Errorf(api.Failure_Kind(how>>32), "%s: an earlier try of this call has failed", name)
+	}
 }
 
 // Absolute resolves name against a sandbox's working directory.

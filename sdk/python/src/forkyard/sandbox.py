@@ -81,7 +81,7 @@ class AsyncSandbox(Uncopied):
         return f"<Sandbox {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickle_sandbox, (self._client, self.id, self.generation, self.host)
+        return _unpickle_sandbox, (self._client, self.id, self.generation, self.host, self._paused_in)
 
     async def __aenter__(self) -> AsyncSandbox:
         return self
@@ -233,6 +233,9 @@ class AsyncSandbox(Uncopied):
         """One stream reads one file, even if another takes its name meanwhile. So does the next, or it raises."""
         if offset < 0 or (length or 0) < 0:
             raise Invalid("an offset or a length cannot be negative; None reads to the end")
+        if length == 0:  # to a host that means all, but the file must be there
+            async for _ in self._read_pieces(path, offset, 1):
+                pass
         done, checksum, target, attempts = 0, 0, self._target(), self._transport.attempts()
         while length is None or done < length:
             request = present(target=target, offset=offset + done, length=length and length - done)
@@ -307,9 +310,8 @@ class AsyncSandbox(Uncopied):
 
         A call with the same `key` returns the same snapshot.
         """
-        answer = await self._call(
-            "Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels and dict(labels), ttl=duration(ttl)
-        )
+        labels = {**self._client._run_labels, **(labels or {})}
+        answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels or None, ttl=duration(ttl))
         warn_if_untried(self.id, answer)
         return AsyncSnapshot(self._client, answer["id"])
 
@@ -417,9 +419,9 @@ class AsyncSandbox(Uncopied):
             raise
 
 
-def _unpickle_sandbox(client: AsyncClient, id: str, generation: int, host: str) -> AsyncSandbox:
+def _unpickle_sandbox(client: AsyncClient, id: str, generation: int, host: str, paused_in: int = 0) -> AsyncSandbox:
     handle = client.sandbox(id, generation=generation)
-    handle.host = host
+    handle.host, handle._paused_in = host, max(handle._paused_in, paused_in)
     return handle
 
 

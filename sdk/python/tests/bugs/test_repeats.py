@@ -3,11 +3,22 @@
 import contextlib
 import multiprocessing
 import os
+import pickle
 import signal
 
 import pytest
 
-from forkyard import AlreadyExists, AsyncClient, Client, Interrupted, SandboxLost, Unavailable, sync
+from forkyard import (
+    AlreadyExists,
+    AsyncClient,
+    Client,
+    Interrupted,
+    LimitExceeded,
+    NotFound,
+    SandboxLost,
+    Unavailable,
+    sync,
+)
 from forkyard._transport import Stream
 
 from .rig import Cluster, until
@@ -220,9 +231,101 @@ def test_a_worker_may_be_forked_while_another_thread_begins_a_call(crash, monkey
         assert worker.exitcode == 0
 
 
-@pytest.mark.known
-@pytest.mark.bug("BY-5", "b'late' == b'confirmed'")
+async def test_a_remove_that_has_failed_does_not_land_later(box):
+    """RD-9."""
+    late = {"target": box._target(), "path": "/f"}
+    for _ in range(2):
+        with pytest.raises(NotFound, match="no such file"):
+            await box._transport.call("Guest/Remove", late)
+        await box.write("/f", "newer")
+        await box.pause()
+
+
+@pytest.mark.parametrize("undone_by", ["rollback", "loss"])
+async def test_a_call_by_id_that_was_undone_does_not_land_again(box, others, crash, undone_by):
+    """RD-20."""
+    snapshot = await box.snapshot()
+    write = {"target": others._target(), "path": "/tmp/written", "data": "bGF0ZQ=="}
+    command = {"target": others._target(), "script": "touch /tmp/ran"}
+
+    async def run():
+        return [event async for event in others._transport.stream("Guest/Exec", command)]
+
+    await others._transport.call("Guest/WriteFile", write)
+    await run()
+    if undone_by == "rollback":
+        await box.rollback(snapshot)
+    else:
+        crash(box)
+        await box.resume(queue=60)
+    for late in others._transport.call("Guest/WriteFile", write), run():
+        with contextlib.suppress(SandboxLost):
+            await late
+    assert (await box.exec("ls /tmp/written /tmp/ran")).stdout == ""
+
+
+async def test_a_handle_that_was_pickled_while_paused_hears_of_a_loss(box, others, crash):
+    """RD-12."""
+    await box.write("/f", "work")
+    crash(box)
+    await others.resume(queue=60)
+    await box.pause()
+    copy = pickle.loads(pickle.dumps(box))
+    await copy.resume(queue=60)
+    with pytest.raises(SandboxLost):
+        await copy.exec("true")
+    await copy.exec("true")
+
+
+async def test_a_run_takes_its_snapshot_of_an_older_sandbox_with_it(box):
+    """RD-15, CY-24."""
+    async with box._client.run("with a snapshot"):
+        snapshot = await box.snapshot()
+    with pytest.raises(NotFound):
+        await snapshot.info()
+
+
+async def test_reading_nothing_of_a_missing_file_fails(box):
+    """CY-24."""
+    with pytest.raises(NotFound):
+        await box.read("/missing", length=0)
+    assert await box.read("/etc/passwd", length=0) == b""
+
+
+async def test_a_resume_that_fails_leaves_a_lost_sandbox_lost(box, crash):
+    """RD-18."""
+    await box.exec("for i in $(seq 20); do sleep 1000 >/dev/null 2>&1 & done")
+    async with await box._client.create(processes=16) as small:
+        await small.pause(hold=True)
+        await small.resume()
+        with pytest.raises(LimitExceeded):
+            await small.rollback(await box.snapshot(), force=True)
+        crash(small)
+        with pytest.raises(LimitExceeded):
+            await small.resume(queue=60)
+        info = await small.info()
+        assert (info.state, info.on_hold) == ("lost", False)
+
+
+POLLING = """
+import os, select
+os.set_blocking(1, False)
+while True:
+    select.select([], [1], [])
+    os.write(1, bytes(1 << 20))
+"""
+
+
+def test_saves_go_on_while_a_job_polls_its_output(crash):
+    """RD-11."""
+    with Client() as yard, yard.create(save_every=1, queue=60) as box:
+        box.start(f"python3 -c '{POLLING}' &")
+        saves = set()
+        until(lambda: saves.add(box.info().saved.at) or len(saves) > 5, "five saves")
+
+
 async def test_a_write_that_was_answered_as_lost_does_not_land_later(box, others, crash):
+    """BY-5."""
     late = {"target": others._target(), "path": "/f", "data": "bGF0ZQ=="}
     crash(box)
     with pytest.raises(SandboxLost):

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// A loss or a rollback takes a sandbox's keys with it, so only a generation stops a late try then. A call by id alone
+// has none. So its first try notes the sandbox's under the call's key, and every try carries that (rule 14).
+
+// pinTimeout is how long a call waits for etcd, which a running sandbox must do without.
+const pinTimeout = time.Second
+
+// pin gives target its call's generation, unless it has one, or etcd is silent.
+func (g *Gateway) pin(ctx context.Context, target *api.Target) {
+	if checkTarget(target) != nil || target.Generation != 0 || target.Key == "" {
+		return
+	}
+	if failed := g.pinFailed.Load(); failed != nil && g.ledger.Silence() > time.Since(*failed) {
+		return
+	}
+	asking, cancel := context.WithTimeout(ctx, pinTimeout)
+	defer cancel()
+	if target.Generation = g.generationOf(asking, target); target.Generation == 0 && asking.Err() != nil && ctx.Err() == nil {
+		g.pinFailed.Store(new(time.Now()))
+	}
+}
+
+// generationOf is zero if it cannot be had. The call itself then finds out why.
+func (g *Gateway) generationOf(ctx context.Context, target *api.Target) uint64 {
+	record, err := g.ledger.GetSandbox(ctx, target.Sandbox)
+	if err != nil {
+		return 0
+	}
+	var first *api.Answer
+	if once := ledger.OnceFor("generation", target); g.ledger.CheckSpace() == nil {
+		first, err = g.ledger.Settle(ctx, once, &api.Answer{Generation: record.Generation})
+	} else {
+		first, err = g.ledger.AnswerOf(ctx, once)
+	}
+	if err != nil {
+		return 0
+	}
+	return first.GetGeneration()
+}
+
+// change is ask for a call that changes a sandbox.
+func (g guest) change(ctx context.Context, target *api.Target, call func(context.Context, *peer) (*api.GuestResponse, error)) (*api.GuestResponse, error) {
+	g.pin(ctx, target)
+	return ask(ctx, g.Gateway, target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) {
+		g.pin(ctx, target) // etcd may be back
+		return call(ctx, p)
+	})
+}
