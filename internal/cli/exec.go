@@ -89,7 +89,8 @@ func execCommand() *cobra.Command {
 		err := quiet.interact(ctx, s.Sandbox(args[0]), req, *tty)
 		status, ran := errors.AsType[exitStatus](err)
 		interrupted := api.KindOf(err) == api.Interrupted
-		if interrupted {
+		timedOut := api.KindOf(err) == api.CommandTimeout
+		if interrupted || timedOut {
 			status = exitStatus(quiet.exit.GetCode())
 		} else if err != nil && !ran {
 			return err
@@ -97,7 +98,7 @@ func execCommand() *cobra.Command {
 		return cmp.Or(s.print(map[string]any{
 			"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String(),
 			"stalled": quiet.exit.GetStalled().Total().Seconds(), "interrupted": interrupted, "oom_kills": quiet.exit.GetOomKills(),
-			"hint": quiet.exit.GetHint(), "output_cut": quiet.exit.GetOutputCut(),
+			"timed_out": timedOut, "hint": quiet.exit.GetHint(), "output_cut": quiet.exit.GetOutputCut(),
 			"seconds": float64(quiet.exit.GetTiming().GetRunUs()) / 1e6, "cpu_seconds": float64(quiet.exit.GetCpuUs()) / 1e6, "peak_memory": quiet.exit.GetPeakMemory(),
 		}), err)
 	})

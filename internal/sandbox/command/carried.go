@@ -5,8 +5,7 @@ func (t *Table) Carried() (bytes uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.list {
-		bytes += c.fed + c.outputs[0].end() + c.outputs[0].late + c.outputs[1].end() + c.outputs[1].late
-		bytes += c.outputs[0].Withheld + c.outputs[1].Withheld
+		bytes += c.fed + c.outputs[0].carried + c.outputs[1].carried
 	}
 	return bytes
 }

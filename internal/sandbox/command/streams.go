@@ -55,6 +55,8 @@ type output struct {
 	// late counts the bytes read since the command's first process ended, and drained says that all of its own are among them.
 	late    uint64
 	drained bool
+	// carried counts all bytes read, whether or not they were kept.
+	carried uint64
 }
 
 func (o *OutputState) end() uint64 { return o.Start + uint64(len(o.Data)) }
@@ -168,6 +170,7 @@ func (t *Table) read(c *command, o *output, file *os.File) (more, flooding bool)
 		return false, false
 	}
 	o.reading = false
+	o.carried += uint64(max(n, 0))
 	if n <= 0 {
 		o.atEOF = !errors.Is(err, unix.EAGAIN) // a terminal says EIO
 		t.closeIfSpentLocked(c, o)

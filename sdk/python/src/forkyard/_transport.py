@@ -198,6 +198,7 @@ class Transport:
         self._gateways: dict[str, Gateway] = {}
         self._websockets: weakref.WeakSet[aiohttp.ClientWebSocketResponse] = weakref.WeakSet()
         self._pid = os.getpid()
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._undoing: set[asyncio.Task[None]] = set()
         #: Work in the background, which `close` cancels.
         self.jobs: set[asyncio.Task[None]] = set()
@@ -329,8 +330,12 @@ class Transport:
         return urls[self._turn % len(urls)]
 
     def _disown_after_fork(self) -> None:
-        """A forked process shares its parent's sockets and their epoll set, so it must neither use nor close them."""
-        if self._pid != os.getpid():
+        """A forked process shares its parent's sockets and their epoll set, so it must neither use nor close them.
+
+        Nor can anybody those of an event loop that has been closed.
+        """
+        last, self._loop = self._loop, asyncio.get_running_loop()
+        if self._pid != os.getpid() or (last and last.is_closed()):
             _inherited.append((self._sessions, self._gateways, self._undoing, self.jobs))
             self._sessions, self._gateways, self._undoing, self.jobs, self._pid = {}, {}, set(), set(), os.getpid()
             self._websockets = weakref.WeakSet()

@@ -1,10 +1,14 @@
 """A repeat, or a call that another has overtaken, hides no loss. The tests share their crashes' cluster."""
 
+import asyncio
 import contextlib
+import json
 import multiprocessing
 import os
 import pickle
 import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -21,7 +25,7 @@ from forkyard import (
 )
 from forkyard._transport import Stream
 
-from .rig import Cluster, until
+from .rig import BINARY, Cluster, until
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*no processes")
 
@@ -305,6 +309,20 @@ async def test_a_resume_that_fails_leaves_a_lost_sandbox_lost(box, crash):
             await small.resume(queue=60)
         info = await small.info()
         assert (info.state, info.on_hold) == ("lost", False)
+
+
+def test_a_client_works_in_a_second_event_loop(crash):
+    """CY-24."""
+    script = "import asyncio, forkyard\nyard = forkyard.AsyncClient()\nfor _ in 1, 2: asyncio.run(yard.images())"
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=60)
+
+
+async def test_a_timeout_is_json_too(box):
+    """CY-24."""
+    argv = [BINARY, "exec", "--json", "--no-stdin", "--timeout", "1s", box.id, "sleep 100"]
+    done = await asyncio.to_thread(subprocess.run, argv, capture_output=True, timeout=60)
+    said = json.loads(done.stdout)
+    assert done.returncode and said["timed_out"] and said["exit_code"]
 
 
 POLLING = """
