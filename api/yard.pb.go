@@ -4564,7 +4564,11 @@ func (x *DrainRequest) GetKey() string {
 }
 
 type CollectRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Collect nothing, and stop all collection and compaction until `release`, so that the store can be copied. It needs level 3.
+	Hold          bool   `protobuf:"varint,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Release       bool   `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4599,14 +4603,37 @@ func (*CollectRequest) Descriptor() ([]byte, []int) {
 	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
+func (x *CollectRequest) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+func (x *CollectRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+func (x *CollectRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type CollectResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	DeletedPacks   uint64                 `protobuf:"varint,1,opt,name=deleted_packs,json=deletedPacks,proto3" json:"deleted_packs,omitempty"`
 	DeletedBytes   uint64                 `protobuf:"varint,2,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"`
 	RewrittenBytes uint64                 `protobuf:"varint,3,opt,name=rewritten_bytes,json=rewrittenBytes,proto3" json:"rewritten_bytes,omitempty"`
 	StoredBytes    uint64                 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// The garbage was deleted, but the store went away before compaction had ended.
-	Unfinished    bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// The garbage was deleted, but the store went away or was full before compaction had ended.
+	Unfinished bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// The answer to `hold`.
+	Held          bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4676,12 +4703,22 @@ func (x *CollectResponse) GetUnfinished() bool {
 	return false
 }
 
+func (x *CollectResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 type FsckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Check trees and that packs exist, without reading data chunks.
 	// Off, as it misses damaged data. It saves reading the whole store; the two were not timed side by side. Turn it on for frequent checks
 	// of a large cluster. See journal/collection-and-compaction.md.
-	Quick         bool `protobuf:"varint,1,opt,name=quick,proto3" json:"quick,omitempty"`
+	Quick bool `protobuf:"varint,1,opt,name=quick,proto3" json:"quick,omitempty"`
+	// After a restore of etcd, start to use the store. Off, as a drill would take it from the real cluster. Turn it on once that is gone
+	// for good, or has another store. See journal/bugs/drill-beside-the-cluster.md.
+	TakeOver      bool `protobuf:"varint,2,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4723,6 +4760,13 @@ func (x *FsckRequest) GetQuick() bool {
 	return false
 }
 
+func (x *FsckRequest) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
+}
+
 type FsckResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Roots       uint64                 `protobuf:"varint,1,opt,name=roots,proto3" json:"roots,omitempty"`
@@ -4733,9 +4777,11 @@ type FsckResponse struct {
 	Damaged   []string `protobuf:"bytes,5,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	Leaked    []string `protobuf:"bytes,6,rep,name=leaked,proto3" json:"leaked,omitempty"`
 	// The janitor's store is not the one that the cluster last used, so what is missing there may be safe in that one.
-	WrongStore    bool `protobuf:"varint,7,opt,name=wrong_store,json=wrongStore,proto3" json:"wrong_store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WrongStore bool `protobuf:"varint,7,opt,name=wrong_store,json=wrongStore,proto3" json:"wrong_store,omitempty"`
+	// etcd was restored, and nothing runs until `take_over`.
+	AwaitsTakeOver bool `protobuf:"varint,8,opt,name=awaits_take_over,json=awaitsTakeOver,proto3" json:"awaits_take_over,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FsckResponse) Reset() {
@@ -4813,6 +4859,13 @@ func (x *FsckResponse) GetLeaked() []string {
 func (x *FsckResponse) GetWrongStore() bool {
 	if x != nil {
 		return x.WrongStore
+	}
+	return false
+}
+
+func (x *FsckResponse) GetAwaitsTakeOver() bool {
+	if x != nil {
+		return x.AwaitsTakeOver
 	}
 	return false
 }
@@ -7871,8 +7924,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"4\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x10\n" +
-	"\x0eCollectRequest\"\xc7\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"P\n" +
+	"\x0eCollectRequest\x12\x12\n" +
+	"\x04hold\x18\x01 \x01(\bR\x04hold\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xdb\x01\n" +
 	"\x0fCollectResponse\x12#\n" +
 	"\rdeleted_packs\x18\x01 \x01(\x04R\fdeletedPacks\x12#\n" +
 	"\rdeleted_bytes\x18\x02 \x01(\x04R\fdeletedBytes\x12'\n" +
@@ -7880,9 +7936,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\x05 \x01(\bR\n" +
-	"unfinished\"#\n" +
+	"unfinished\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\"@\n" +
 	"\vFsckRequest\x12\x14\n" +
-	"\x05quick\x18\x01 \x01(\bR\x05quick\"\xd3\x01\n" +
+	"\x05quick\x18\x01 \x01(\bR\x05quick\x12\x1b\n" +
+	"\ttake_over\x18\x02 \x01(\bR\btakeOver\"\xfd\x01\n" +
 	"\fFsckResponse\x12\x14\n" +
 	"\x05roots\x18\x01 \x01(\x04R\x05roots\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12\x1d\n" +
@@ -7892,7 +7950,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\adamaged\x18\x05 \x03(\tR\adamaged\x12\x16\n" +
 	"\x06leaked\x18\x06 \x03(\tR\x06leaked\x12\x1f\n" +
 	"\vwrong_store\x18\a \x01(\bR\n" +
-	"wrongStore\"/\n" +
+	"wrongStore\x12(\n" +
+	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"/\n" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

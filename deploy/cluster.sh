@@ -74,6 +74,28 @@ for_roles() {
 	for role; do for_role "$verb" "$role"; done
 }
 
+# A host's warden holds its port until all is saved.
+# shellcheck disable=SC2016 # the inner shell expands them
+listens() { timeout 2 bash -c ': </dev/tcp/$0/$1' "$(address "$1")" "$(port "$1")" 2>/dev/null; }
+
+# Hosts on other machines may be stopping too, and need this one's etcd and storage for that.
+await_other_hosts() {
+	local name end=$((SECONDS + patience))
+	for name in $(members host); do
+		! listens "$name" || echo "waiting for $name to stop" >&2
+		while listens "$name"; do
+			((SECONDS < end)) || die "$name still runs, so this machine's etcd and storage do too; to stop them all the same, name the roles"
+			sleep 0.3
+		done
+	done
+}
+
+stop_machine() {
+	for_role stop host
+	[[ -z $(kinds='etcd|mon|osd|rgw' local_members) ]] || await_other_hosts
+	for_roles stop janitor gateway storage etcd
+}
+
 all_hosts_are_live() {
 	(($("$forkyard" status --quick --json 2>/dev/null | grep -c '"state": "live"') >= $(members host | wc -l)))
 }
@@ -103,7 +125,7 @@ fi
 case $verb in
 up | create | start | wait | stop)
 	[[ -n $(kinds='[a-z]+' local_members) ]] || die "the list has none of this machine's addresses: $(hostname -I)"
-	(($#)) || set -- "${all_roles[@]}"
+	(($#)) || [[ $verb == stop ]] || set -- "${all_roles[@]}"
 	;;
 ready | bench) eval "$(client_env)" ;;
 esac
@@ -113,7 +135,10 @@ up)
 	for_roles wait "$@"
 	;;
 create | start | wait) for_roles "$verb" "$@" ;;
-stop) for ((i = $#; i > 0; i--)); do for_role stop "${!i}"; done ;;
+stop)
+	(($#)) || stop_machine
+	for ((i = $#; i > 0; i--)); do for_role stop "${!i}"; done
+	;;
 keys) make_keys "${1:?name a directory for the keys}" ;;
 env) client_env ;;
 ready)

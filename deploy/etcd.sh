@@ -40,7 +40,10 @@ entry() {
 id_in() { cut -d'"' -f4 <<<"$1"; }
 
 remove() {
-	local old
+	local old list
+	# A learner that has yet to start, and so has no name, would exit if the members changed.
+	list=$(ask "$1" cluster/member/list '{"linearizable":true}') || return
+	! grep -o '{"ID":[^}]*isLearner[^}]*}' <<<"$list" | grep -v -e '"name"' -e "\"$(peer_url "$1")\"" >/dev/null || return
 	old=$(entry "$1") || return
 	[[ -z $old ]] || ask "$1" cluster/member/remove "{\"ID\":\"$(id_in "$old")\"}" >/dev/null
 }
@@ -68,10 +71,22 @@ reformat() {
 	touch "$dir/$1/joined"
 }
 
+# present NAME: the members of the layout that a quorum knows. One that joins must be told just those.
+present() {
+	local name list
+	list=$(ask "$1" cluster/member/list '{"linearizable":true}') || return
+	for name in $(members etcd); do [[ $list != *\"$(peer_url "$name")\"* ]] || echo "$name"; done
+}
+
 serve() {
 	[[ -x $etcd ]] || die "$etcd is missing: run '$0 build'"
-	local name state=new peers=()
-	for name in $(members etcd); do peers+=("$name=$(peer_url "$name")"); done
+	local name all state=new peers=()
+	all=$(members etcd)
+	if [[ -e $dir/$1/joined && ! -e $dir/$1/data/member/wal ]]; then
+		sleep 1 # for a removal that was on its way when this learner was added
+		all=$(retry present "$1")
+	fi
+	for name in $all; do peers+=("$name=$(peer_url "$name")"); done
 	if [[ -e $dir/$1/joined ]]; then
 		state=existing
 		(until promote "$1"; do kill -0 $$ && sleep 0.5 || exit; done) &
@@ -86,8 +101,9 @@ serve() {
 
 # Only a voter that has caught up answers a linearizable read.
 await() {
-	local name
-	for name in $(members etcd); do retry post "$name" kv/range '{"key":"AA=="}' >/dev/null; done
+	local name awaited
+	if [[ $verb == replace ]]; then awaited=$names; else awaited=$(members etcd); fi # another may be out too
+	for name in $awaited; do retry post "$name" kv/range '{"key":"AA=="}' >/dev/null; done
 }
 
 if [[ ${1:-} == build ]]; then

@@ -55,8 +55,8 @@ serve() {
 	exec "$forkyard" "$kind" "${flags[@]}" "${more[@]}"
 }
 
-# A gateway's janitors may be on machines that are yet to start.
-healthy() { answers "$1" || [[ $(curl -s --noproxy '*' -m 2 "$1") == "no janitor is running"* ]]; }
+# The janitors may be on machines that are yet to start.
+healthy() { answers "$1" || [[ $(curl -s --noproxy '*' -m 2 "$1") == *"no janitor is running"* ]]; }
 
 # Unlike etcd and Ceph, it waits only for the $names that dispatch was given.
 await() {

@@ -63,31 +63,47 @@ local_members() {
 	done <"$dir/layout"
 }
 
-# A pid file may outlive its process, so the process must also be working in $dir.
+# A pid file may outlive its process, and another daemon get its pid. So NAME.born has the boot and the start time.
+birth() { echo "$(</proc/sys/kernel/random/boot_id) $(sed 's/.*) //' "/proc/$1/stat" 2>/dev/null | cut -d' ' -f20)"; }
+
+# record NAME PID
+record() {
+	birth "$2" >"$dir/$1.born.$$"
+	echo "$2" >"$dir/$1.pid.$$"
+	mv "$dir/$1.born.$$" "$dir/$1.born"
+	mv "$dir/$1.pid.$$" "$dir/$1.pid"
+}
+
 running() {
 	local pid
-	pid=$(cat "$dir/$1.pid" 2>/dev/null) && [[ $(readlink "/proc/$pid/cwd") == "$dir" ]]
+	pid=$(cat "$dir/$1.pid" 2>/dev/null) && [[ $(readlink "/proc/$pid/cwd") == "$dir" ]] || return
+	if [[ -e $dir/$1.born ]]; then
+		[[ $(<"$dir/$1.born") == "$(birth "$pid")" ]]
+	else # an earlier release has started it
+		[[ $(readlink "/proc/$pid/fd/2") == "$dir/log/$1.log" ]]
+	fi
 }
 
 # spawn VERB NAME: runs this script's VERB in the background, where it becomes the daemon.
 spawn() {
 	running "$2" && return
 	setsid "$self" "$dir" "$1" "$2" >>"$dir/log/$2.log" 2>&1 </dev/null &
-	echo $! >"$dir/$2.pid"
+	record "$2" $!
 }
 
 stop() {
-	local name end=$((SECONDS + ${stop_patience:-10}))
+	local name lost='' end=$((SECONDS + ${stop_patience:-10}))
 	for name; do
 		if running "$name"; then kill -TERM "$(<"$dir/$name.pid")" && kill -CONT "$(<"$dir/$name.pid")" || true; fi
 	done
 	for name; do
 		while running "$name"; do
-			((SECONDS < end)) || kill -KILL "$(<"$dir/$name.pid")" || true
+			if ((SECONDS >= end)) && kill -KILL "$(<"$dir/$name.pid")" && [[ $name == host* && "$lost " != *" $name "* ]]; then lost+=" $name"; fi
 			sleep 0.1
 		done
-		rm -f "$dir/$name.pid"
+		rm -f "$dir/$name.pid" "$dir/$name.born"
 	done
+	[[ -z $lost ]] || die "killed before it had stopped, so whatever was unsaved is lost:$lost (see $dir/log)"
 }
 
 open_dir() {
@@ -117,7 +133,7 @@ dispatch() {
 		await
 		;;
 	first-run | run)
-		echo $$ >"$dir/${1:?name what to run}.pid"
+		record "${1:?name what to run}" $$
 		# Only a first run may found a cluster. Any other empty disk has lost what it once promised.
 		if [[ ! -e $dir/$1/formatted ]]; then
 			rm -rf "${dir:?}/$1"

@@ -88,7 +88,7 @@ func (f *roleFlags) openLedger(ctx context.Context, keys *wire.Keys) (*ledger.Le
 			fail(err)
 		}
 	}()
-	records, err := ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: secure, Login: f.etcdAccess.login})
+	records, err := ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: secure, Login: f.etcdAccess.login, Provisional: true})
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	storeUsage    = "a directory, or s3://[KEY:SECRET@]HOST:PORT[,HOST:PORT]/BUCKET[?tls=0&region=NAME&credentials=role|/FILE]"
-	capacityUsage = "how much the cluster may store, before replication (default: no limit)"
+	storeUsage      = "a directory, or s3://[KEY:SECRET@]HOST:PORT[,HOST:PORT]/BUCKET[?tls=0&region=NAME&credentials=role|/FILE]"
+	newClusterUsage = "found a cluster in an empty etcd, although the store holds another"
+	capacityUsage   = "how much the cluster may store, before replication (default: no limit)"
 )
 
 // size is a flag such as 8GiB.
@@ -83,6 +84,8 @@ type roleFlags struct {
 	name, store string
 	// Only hosts have this.
 	join string
+	// Only janitors have these.
+	founds, newCluster bool
 }
 
 func (f *roleFlags) add(flags *pflag.FlagSet, listen string) {
@@ -266,7 +269,12 @@ func (f *roleFlags) openBoth(ctx context.Context, keys *wire.Keys) (*ledger.Ledg
 	if err != nil {
 		return nil, nil, err
 	}
-	store = blob.Prefixed(store, records.ClusterID())
+	if f.founds {
+		if err := records.Found(ctx, store, f.newCluster); err != nil {
+			return nil, nil, errors.Join(err, records.Close())
+		}
+	}
+	store = records.PartOf(store)
 	if err := blob.CheckLifecycle(ctx, store); errors.Is(err, blob.ErrLifecycle) {
 		return nil, nil, errors.Join(err, records.Close())
 	} else if err != nil {

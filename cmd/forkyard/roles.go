@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -64,12 +63,11 @@ func gatewayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		machine, _, _ := net.SplitHostPort(address) // an address without a port is announced whole
 		ips, err := f.ownIPs(listener.Addr())
 		if err != nil {
 			return err
 		}
-		if err := config.Ledger.AnnounceGateway(ctx, cmp.Or(machine, address), ips); err != nil {
+		if err := config.Ledger.AnnounceGateway(ctx, address, ips); err != nil {
 			return err
 		}
 		life, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -87,7 +85,16 @@ func gatewayCommand() *cobra.Command {
 			return err
 		}
 		slog.Info("gateway is ready", "address", listener.Addr(), "tls", public != nil)
-		return wire.ServePublic(life, listener, public, g.Handler())
+		replaced := make(chan error, 1)
+		go func() {
+			err := config.Ledger.AwaitFounded(life)
+			if replaced <- err; err != nil { // its service manager starts it on the restored cluster
+				end()
+			}
+		}()
+		err = wire.ServePublic(life, listener, public, g.Handler())
+		end()
+		return cmp.Or(<-replaced, err)
 	})
 	f.add(cmd.Flags(), local.DefaultListen)
 	rules.add(cmd.Flags())
@@ -102,8 +109,9 @@ func gatewayCommand() *cobra.Command {
 }
 
 func janitorCommand() *cobra.Command {
-	var f roleFlags
+	f := roleFlags{founds: true}
 	var capacity size
+	var ownsStore bool
 	cmd := f.command("janitor", "Run a janitor: failover, expiry, compaction and collection", func(ctx context.Context, keys *wire.Keys) (err error) {
 		listener, err := f.listener()
 		if err != nil {
@@ -112,6 +120,7 @@ func janitorCommand() *cobra.Command {
 		dialer := wire.NewDialer(keys)
 		config := janitor.Config{
 			Self: ledger.Member{Name: f.name, Role: ledger.Janitor}, Hosts: dialer.Host, Janitors: dialer.Janitor, Capacity: uint64(capacity),
+			OwnsStore: ownsStore,
 		}
 		if config.Self.Address, err = f.address(listener.Addr()); err != nil {
 			return err
@@ -139,6 +148,13 @@ func janitorCommand() *cobra.Command {
 	// Off, as only the operator knows the store's size. With it, writers are held and new sandboxes refused before the store is full; the
 	// gain was not measured. Set it for any store that can fill. See journal/host-disk.md.
 	cmd.Flags().Var(&capacity, "capacity", capacityUsage)
+	// Off, as an etcd that has lost its data would then pass for an empty cluster. Give it at the first start of a cluster that shares its
+	// bucket. See journal/bugs/gateway-on-an-empty-etcd.md.
+	cmd.Flags().BoolVar(&f.newCluster, "new-cluster", false, newClusterUsage)
+	// Off, as a restore drill would take its cluster's store. `up` turns it on for the store in its own directory, which spares
+	// `fsck --take-over`. See journal/bugs/drill-beside-the-cluster.md.
+	cmd.Flags().BoolVar(&ownsStore, "owns-store", false, "")
+	_ = cmd.Flags().MarkHidden("owns-store") // it was just added
 	return cmd
 }
 

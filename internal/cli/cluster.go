@@ -81,9 +81,21 @@ func forgetCommand() *cobra.Command {
 }
 
 func gcCommand() *cobra.Command {
-	return define(&cobra.Command{
-		Use: "gc", Short: "Expire, compact and collect garbage now", Args: cobra.NoArgs,
-	}, func(ctx context.Context, s *session, _ []string) error {
+	req := &api.CollectRequest{}
+	cmd := &cobra.Command{Use: "gc", Short: "Expire, compact and collect garbage now", Args: cobra.NoArgs}
+	cmd.Flags().BoolVar(&req.Hold, "hold", false, "instead, delete and compact nothing from now on, so that the store can be copied")
+	cmd.Flags().BoolVar(&req.Release, "release", false, "instead, end a hold")
+	cmd.MarkFlagsMutuallyExclusive("hold", "release")
+	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
+		if req.Hold || req.Release {
+			res, err := client.Call(ctx, s.Client, s.Yard.Collect, req)
+			if err != nil {
+				return err
+			} else if res.Held != req.Hold {
+				return errors.New("the gateway is too old to hold collection")
+			}
+			return s.print(object(res))
+		}
 		bar := s.progress("Collecting", nil)
 		res, err := s.Collect(ctx)
 		if bar.stop(); err != nil {
@@ -91,7 +103,7 @@ func gcCommand() *cobra.Command {
 		}
 		text := "Deleted %s (%s) and rewrote %s; %s is stored"
 		if res.Unfinished {
-			text += ". The store then went away, so compaction is unfinished"
+			text += ". The store then went away or was full, so compaction is unfinished"
 		}
 		return s.print(object(res), row(fmt.Sprintf(text,
 			plural(int(res.DeletedPacks), "pack", "packs"), size(res.DeletedBytes), size(res.RewrittenBytes), size(res.StoredBytes))))
@@ -103,6 +115,7 @@ func fsckCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "fsck", Short: "Check that everything acknowledged is in storage, and intact", Args: cobra.NoArgs}
 	// Off by default: FsckRequest.quick in api/yard.proto says why.
 	cmd.Flags().BoolVar(&req.Quick, "quick", false, "check trees and that packs exist, without reading data")
+	cmd.Flags().BoolVar(&req.TakeOver, "take-over", false, "after a restore, start to use the store; give this only if the cluster that was backed up is gone for good, or has another store")
 	restored := cmd.Flags().Bool("restored", false, "first declare that etcd and the store were both restored from a backup; every sandbox is then lost until it is resumed")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
 		if *restored {
@@ -129,6 +142,9 @@ func fsckCommand() *cobra.Command {
 		}
 		rows = append(rows, row(fmt.Sprintf("Checked %s: %s live of %s stored; %d missing, %d damaged, %d awaiting collection",
 			plural(int(res.Roots), "root", "roots"), size(res.LiveBytes), size(res.StoredBytes), len(res.Missing), len(res.Damaged), len(res.Leaked))))
+		if res.AwaitsTakeOver {
+			rows = append(rows, row("etcd was restored, so nothing runs until `forkyard fsck --take-over`. Do not give that in a drill on the real store."))
+		}
 		return errors.Join(err, s.print(object(res), rows...))
 	})
 }

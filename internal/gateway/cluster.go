@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -111,6 +112,9 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	}
 	if mark.Restored {
 		res.Problems = append(res.Problems, "etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
+	}
+	if mark.Held {
+		res.Problems = append(res.Problems, "collection is on hold until `forkyard gc --release`")
 	}
 	for _, s := range g.members.List() {
 		if s.Role == ledger.Janitor && g.state(s) == "live" {
@@ -261,7 +265,7 @@ func (g *Gateway) drainRound(p *peer) round {
 
 // janitors lists those that are worth asking, the most recently heard first. One that is late with a renewal may only be busy.
 func (g *Gateway) janitors() []ledger.Status {
-	janitors := g.members.Janitors()
+	janitors := slices.DeleteFunc(g.members.Janitors(), func(s ledger.Status) bool { return !g.inherited.mayCall(s.ID) })
 	slices.SortFunc(janitors, func(a, b ledger.Status) int { return b.Heard.Compare(a.Heard) })
 	return janitors
 }
@@ -282,6 +286,15 @@ func askJanitor[Req, Res any](ctx context.Context, g *Gateway, call func(apiconn
 
 // Collect implements Yard.
 func (g *Gateway) Collect(ctx context.Context, req *api.CollectRequest) (*api.CollectResponse, error) {
+	switch {
+	case req.Hold && req.Release:
+		return nil, invalid("ask for either a hold or a release")
+	case req.Hold, req.Release:
+		_, err := g.onceDone(ctx, "hold collection", strconv.FormatBool(req.Hold), req.Key, func(once string) error {
+			return g.ledger.HoldCollection(ctx, req.Hold, once)
+		})
+		return &api.CollectResponse{Held: req.Hold}, err
+	}
 	return askJanitor(ctx, g, apiconnect.JanitorClient.Collect, req)
 }
 

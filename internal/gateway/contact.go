@@ -59,6 +59,8 @@ func (g *Gateway) showServing(ctx context.Context) {
 
 var errNoEtcd = errors.New("the gateway cannot reach etcd")
 
+var errUnfounded = errors.New("no janitor is running that has founded the cluster, so etcd is new, or has lost its data")
+
 var errWrongCluster = errors.New("the gateway's etcd holds another cluster, or none; restore etcd or, if it is right, restart the gateway")
 
 func (g *Gateway) watchContact(ctx context.Context) {
@@ -71,6 +73,8 @@ func (g *Gateway) watchContact(ctx context.Context) {
 			g.contact.set(errWrongCluster)
 		case g.ledger.Silence() > lostAfter:
 			g.contact.set(errNoEtcd)
+		case g.ledger.Provisional():
+			g.contact.set(errUnfounded)
 		case time.Since(*hostHeard.Load()) > lostAfter:
 			g.contact.set(errors.New("the gateway cannot reach any host, though they are live"))
 		default:
@@ -187,7 +191,7 @@ func (s *spell) run(ctx context.Context, call func(context.Context) error) error
 // WrapUnary implements connect.Interceptor.
 func (c *contact) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (res connect.AnyResponse, err error) {
-		if status, ok := req.Any().(*api.StatusRequest); ok && status.Partial {
+		if status, ok := req.Any().(*api.StatusRequest); ok && (status.Partial || errors.Is(context.Cause(c.spell.Load()), errUnfounded)) {
 			return next(ctx, req) // it is how an operator learns why the gateway is out of contact
 		}
 		ctx, s := c.spellOf(ctx, req.Spec())

@@ -108,7 +108,9 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		noOpenEgress: config.NoOpenEgress,
 		reserveRound: api.ReservationLife / 2,
 	}
-	g.contact.set(nil)
+	if g.contact.set(nil); g.ledger.Provisional() {
+		g.contact.set(errUnfounded)
+	}
 	g.ledger.WatchSpace(ctx)
 	for _, key := range config.APIKeys {
 		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing

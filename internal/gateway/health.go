@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,13 +31,20 @@ func (g *Gateway) etcdHealth() string {
 	return reachable
 }
 
+// liveJanitors are those that renew. The last to crash stays in etcd, as none is left to give it up.
+func (g *Gateway) liveJanitors() []ledger.Status {
+	return slices.DeleteFunc(slices.Clone(g.members.List()), func(s ledger.Status) bool {
+		return s.Role != ledger.Janitor || g.state(s) != "live" || s.Level < g.ledger.Level()
+	})
+}
+
 // storeHealth goes by the janitors' probes, which reach the gateway through etcd.
 func (g *Gateway) storeHealth() string {
-	janitors := g.members.Janitors() // those that cannot reach the store come last
+	janitors := g.liveJanitors()
 	switch {
 	case g.etcdHealth() != reachable || len(janitors) == 0:
 		return unknown
-	case janitors[0].Load.GetStranded():
+	case !slices.ContainsFunc(janitors, func(s ledger.Status) bool { return !s.Load.GetStranded() }):
 		return unreachable
 	}
 	return reachable
@@ -97,12 +105,12 @@ func problemsOf(res *api.StatusResponse) (problems []string) {
 // Ready fails while the gateway cannot reach etcd, or any of several hosts that can. Clients are then better off with another.
 func (g *Gateway) Ready() error { return g.contact.spell.Load().check() }
 
-// Healthy fails while the gateway is not Ready, or no janitor reaches the store.
+// Healthy fails while the gateway is not Ready, etcd takes no writes, or no janitor reaches the store.
 func (g *Gateway) Healthy() error {
-	if err := g.Ready(); err != nil {
+	if err := cmp.Or(g.Ready(), g.ledger.CheckQuota()); err != nil {
 		return err
 	}
-	if len(g.members.Janitors()) == 0 {
+	if len(g.liveJanitors()) == 0 {
 		return errors.New("no janitor is running")
 	}
 	if g.storeHealth() == unreachable {

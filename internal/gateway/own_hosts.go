@@ -8,7 +8,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
-// inherited are the hosts that etcd listed when the gateway started. If that etcd is a backup's, they may still be serving the
+// inherited are the hosts and janitors that etcd listed when the gateway started. If that etcd is a backup's, they may still be serving the
 // cluster that it was taken from, and they take any gateway's calls. So none is called until one has been seen to renew here.
 type inherited struct {
 	members *ledger.Members
@@ -20,7 +20,7 @@ type inherited struct {
 func inheritHosts(ctx context.Context, members *ledger.Members) *inherited {
 	in := &inherited{members: members, beats: map[ledger.IncarnationID]int64{}}
 	for _, s := range members.List() {
-		if s.Role == ledger.Host && s.State == ledger.Live {
+		if s.State == ledger.Live {
 			in.beats[s.ID] = s.Beat
 		}
 	}

@@ -38,6 +38,9 @@ func (h *Host) graft(ctx context.Context, id string, grafts []*api.Graft, source
 	roots := make([]snapshot.Root, len(sources))
 	for i, source := range sources {
 		roots[i] = *ledger.RootOf(source)
+		if err := h.checkStillStored(ctx, roots[i]); err != nil {
+			return err
+		}
 	}
 	writer := h.scratch.NewWriter()
 	defer writer.Close()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
-// probeStore makes an outage show even on a host that reads nothing, and a denial on one that has yet to save.
+// probeStore makes an outage show even on a host that reads nothing.
 func (h *Host) probeStore() {
 	delay := probeInterval
 	if h.storeUnchecked.Load() {
@@ -41,13 +42,11 @@ func (h *Host) probeStore() {
 		h.recheckStore()
 		if delay = probeInterval; h.checkStore(h.life, h.life) != nil {
 			delay = failingInterval
-		} else if h.store.Denied() || len(h.instances()) > 0 {
-			h.probeWrites()
 		}
 	}
 }
 
-// A notingStore tells of each write that the store takes or denies.
+// A notingStore tells of each write that the store takes or fails.
 type notingStore struct {
 	blob.Store
 	health *health.Store
@@ -55,23 +54,42 @@ type notingStore struct {
 
 func (s notingStore) Put(ctx context.Context, name string, data []byte) error {
 	err := s.Store.Put(ctx, name, data)
-	if err == nil || blob.IsDenied(err) {
-		s.health.NoteWrite(err != nil)
-	}
+	s.note(ctx, len(data), err)
 	return err
+}
+
+func (s notingStore) note(ctx context.Context, bytes int, err error) {
+	switch {
+	case err == nil:
+		s.health.NoteWrite(bytes)
+	case blob.IsDenied(err) && !blob.IsFull(err):
+		s.health.NoteFailedWrite(health.FailedWrite{})
+	case ctx.Err() != nil, blob.IsUnanswered(err), errors.Is(err, blob.ErrOtherStore):
+	case s.health.Reached(): // an outage is the other probe's to report, and to end
+		s.health.NoteFailedWrite(health.FailedWrite{Bytes: min(bytes, pack.Size), Full: blob.IsFull(err)})
+	}
 }
 
 // writer is the store, for whoever writes to it.
 func (h *Host) writer() blob.Store { return notingStore{h.config.Store, &h.store} }
 
-// probeWrites is for a host that has something to save, or whose writes are denied, so that it gets no work.
-func (h *Host) probeWrites() {
-	name := "write-probe-" + h.config.Name // some stores limit how often one object is written
-	ctx, cancel := context.WithTimeout(h.life, blob.ProbeTimeout)
-	defer cancel()
-	if h.writer().Put(ctx, name, nil) == nil {
-		_ = h.config.Store.Delete(ctx, name) // it is empty
+// keepProbingWrites runs apart from the other probe, which may be waiting for a write.
+func (h *Host) keepProbingWrites() {
+	for delay := failingInterval; sleep(h.life, delay); delay = probeInterval {
+		if h.storeProblem() == "" {
+			h.probeWrites()
+		}
 	}
+}
+
+// probeWrites keeps work from a host that could not save it.
+func (h *Host) probeWrites() {
+	bytes := h.store.FailedWrite().Bytes
+	err := blob.ProbeWrite(h.life, h.config.Store, h.config.Name, bytes)
+	if err != nil { // another name lies on other disks
+		err = blob.ProbeWrite(h.life, h.config.Store, h.config.Name+"-again", bytes)
+	}
+	notingStore{health: &h.store}.note(h.life, bytes, err)
 }
 
 // problems says what an operator should look at. It never waits.

@@ -118,6 +118,9 @@ type Host struct {
 	egressProblem atomic.Pointer[string]
 	// storeUnchecked says that checkStore has yet to succeed, and storeDiffered that it has found another store.
 	storeUnchecked, storeDiffered atomic.Bool
+	// storeUnmarked says that it waits for a janitor. One try has the turn proving.
+	storeUnmarked atomic.Bool
+	proving       turn
 	// afterRestore says that etcd was restored, and fsck had not accepted that when last asked. stillStored then has the pack.IDs that were found.
 	afterRestore atomic.Bool
 	stillStored  sync.Map
@@ -162,6 +165,11 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	if err := open(h); err != nil {
 		return err
 	}
+	if given.Lineage.Holds(warden.Drained) {
+		if err := h.governor.Drain(ctx); err != nil {
+			return err
+		}
+	}
 	h.saves = h.newPipeline()
 	h.shieldCluster()
 	if err := h.join(ctx); err != nil {
@@ -179,6 +187,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.pulse()
 	go h.reportStalls()
 	go h.probeStore()
+	go h.keepProbingWrites()
 	go h.watchDisk()
 	go h.logProblems()
 	go h.report()

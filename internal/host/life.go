@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/policy"
+	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -43,7 +44,7 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 	if err := h.checkIncarnation(req.Incarnation); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(h.unfit(req.Elsewhere), h.mayAnswer(ctx)); err != nil {
+	if err := cmp.Or(h.unfit(req.Elsewhere), h.fullStoreRefusal(), h.mayAnswer(ctx)); err != nil {
 		return nil, err
 	}
 	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), h.given.Cores), req.MostBusy); !ok {
@@ -472,6 +473,7 @@ func (h *Host) Drain(ctx context.Context, req *api.HostBatch) (*api.HostBatch, e
 	if err := h.checkIncarnation(req.Incarnation); err != nil {
 		return nil, err
 	}
+	h.given.Lineage.Note(warden.Drained, true)
 	if err := h.governor.Drain(ctx); err != nil {
 		return nil, err
 	}

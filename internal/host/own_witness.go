@@ -59,7 +59,7 @@ const foreignWitnessProblem = "its directory shows saves that etcd lacks. If etc
 	"if the host has served a copy of the cluster, delete the file `witness` in its directory"
 
 // judgeKeptWitness deals with one that etcd has not reached. Either the cluster was restored, or the host has served a copy of it, as in a drill.
-// Declaring a restore ends every running sandbox, so where the second is likely, only this host stops.
+// Declaring a restore ends every running sandbox, so if there is any, or the second is likely, only this host stops.
 func (h *Host) judgeKeptWitness(ctx context.Context) error {
 	own := &h.witnesses.own
 	name, age := h.keptWitness()
@@ -75,13 +75,17 @@ func (h *Host) judgeKeptWitness(ctx context.Context) error {
 		return h.takesNoWork(foreignWitnessProblem)
 	}
 	oldest, hosts, err := h.ledger.Renewing(ctx)
+	var running []string
+	for i := 0; i < len(hosts) && len(running) == 0 && err == nil; i++ {
+		running, err = h.ledger.OwnedBy(ctx, hosts[i])
+	}
 	switch kept, _ := ledger.Witnesses(names); {
 	case err != nil:
 		return err
 	case oldest > age: // no member outlives a restore
 		slog.Info("the host has last served a copy of this cluster")
 		return os.RemoveAll(h.witnessFile())
-	case hosts && kept.Era() > mark.Era(): // a drill begins an era, and a backup seldom lacks one
+	case len(running) > 0, len(hosts) > 0 && kept.Era() > mark.Era(): // a drill begins an era, and a backup seldom lacks one
 		own.disputed.Store(true)
 		return h.takesNoWork(foreignWitnessProblem)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // OP-3. Another member has been there for a minute.
@@ -19,12 +20,14 @@ func TestAKeptWitnessDeclaresOnlyALikelyRestore(t *testing.T) {
 		witness         string
 		age             time.Duration
 		declares, stops bool
+		running         bool
 	}{
-		{ledger.Host, "mark/0-9", time.Hour, true, false},
-		{ledger.Host, "mark/7-9", time.Hour, false, true},
-		{ledger.Janitor, "mark/7-9", time.Hour, true, false},
-		{ledger.Janitor, "mark/0-9", time.Second, false, false},
-		{ledger.Host, "mark/7-9", time.Second, false, false},
+		{ledger.Host, "mark/0-9", time.Hour, true, false, false},
+		{ledger.Host, "mark/7-9", time.Hour, false, true, false},
+		{ledger.Janitor, "mark/7-9", time.Hour, true, false, false},
+		{ledger.Janitor, "mark/0-9", time.Second, false, false, false},
+		{ledger.Host, "mark/7-9", time.Second, false, false, false},
+		{ledger.Host, "mark/0-9", time.Hour, false, true, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx := t.Context()
@@ -34,6 +37,9 @@ func TestAKeptWitnessDeclaresOnlyALikelyRestore(t *testing.T) {
 			}
 			defer records.Close()
 			other, err := records.Register(ctx, ledger.Member{Name: "other", Role: test.other})
+			if test.running {
+				runOne(t, records, other)
+			}
 			go records.KeepRenewing(ctx, other, func() (*api.Load, func(error)) { return nil, func(error) {} })
 			time.Sleep(time.Minute)
 			h, written := &Host{ledger: records, config: Config{Dir: t.TempDir()}}, time.Now().Add(-test.age)
@@ -43,5 +49,16 @@ func TestAKeptWitnessDeclaresOnlyALikelyRestore(t *testing.T) {
 				t.Errorf("%+v: declared: %v; %v", test, mark.Restored, errors.Join(err, readErr, refusal))
 			}
 		})
+	}
+}
+
+func runOne(t *testing.T, records *ledger.Ledger, on *ledger.Incarnation) {
+	upload, err := records.OpenUpload(t.Context(), on)
+	image := &ledger.Image{Name: "base"}
+	image.Root.Manifest.Pack, image.Root.Packs = pack.ID{Upload: upload}, []pack.ID{{Upload: upload}}
+	err = errors.Join(err, records.Commit(t.Context(), ledger.Commit{By: on, Upload: upload, Put: []ledger.Record{image}}))
+	_, _, forkErr := records.Fork(t.Context(), "key", image, []*ledger.Sandbox{{Incarnation: on.ID}})
+	if err := errors.Join(err, forkErr); err != nil {
+		t.Fatal(err)
 	}
 }

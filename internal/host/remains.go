@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,7 @@ import (
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -273,9 +275,25 @@ func (h *Host) takeSalvaged(ctx context.Context, next *ledger.Sandbox) error {
 	}
 	root, err := next.Salvaged()
 	if err == nil {
+		err = h.checkSalvaged(ctx, root, next.Root)
+	}
+	if err == nil {
 		setSaved(next, "", root, cpuclass.WithLevel("", level.Two))
 		next.Saved.FilesOnly = true
 		next.NoteSalvageTaken()
+	}
+	return err
+}
+
+// checkSalvaged reads what salvaged files have beyond the last save, as taking them gives that save up.
+func (h *Host) checkSalvaged(ctx context.Context, salvaged, saved snapshot.Root) error {
+	isOwn := func(ref pack.Ref) bool {
+		_, shared := slices.BinarySearchFunc(saved.Packs, ref.Pack, pack.ID.Compare)
+		return !shared
+	}
+	err := h.verifyStored(blob.WithCheck(ctx, func([]byte) bool { return true }), salvaged, isOwn, pack.UploadID{})
+	if isDamage(err) {
+		return api.Errorf(api.Corrupt, "its salvaged files are missing or damaged in the store; resume it without `salvaged` for its last save: %v", err)
 	}
 	return err
 }

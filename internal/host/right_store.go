@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
@@ -15,7 +17,7 @@ import (
 const wrongStoreProblem = "its store is not the one that the cluster last used; correct it, or run `forkyard fsck` to accept a whole copy"
 
 // checkStore fails until the store has been proved to be the cluster's, and any restore of etcd that it shows has been declared.
-// Nothing but a mark is written there before. It waits for the store only as long as proving lasts.
+// Nothing but a mark or an ask is written there before. It waits for the store only as long as proving lasts.
 func (h *Host) checkStore(ctx, proving context.Context) error {
 	if !h.storeUnchecked.Load() {
 		return nil
@@ -27,21 +29,48 @@ func (h *Host) checkStore(ctx, proving context.Context) error {
 }
 
 func (h *Host) proveStore(ctx context.Context) error {
-	switch err := h.ledger.ProveStore(ctx, h.writer()); {
+	if err := h.proving.lock(ctx); err != nil {
+		return err
+	}
+	defer h.proving.unlock()
+	if h.given.Lineage.Holds(warden.StoreProved) {
+		h.ledger.InheritProof()
+	}
+	err := h.ledger.ProveStore(ctx, h.writer())
+	switch h.storeUnmarked.Store(errors.Is(err, ledger.ErrUnmarked)); {
 	case errors.Is(err, ledger.ErrStoreInUse):
 		h.witnesses.storeInUse.Store(true)
 		return h.takesNoWork(err.Error())
 	case errors.Is(err, ledger.ErrWrongStore):
-		h.storeDiffered.Store(true)
-		h.storeUnchecked.Store(true)
+		h.noteWrongStore()
 		return h.takesNoWork(wrongStoreProblem)
 	case err != nil:
 		return fmt.Errorf("host %s cannot check its store: %w", h.config.Name, err)
 	}
 	h.witnesses.storeInUse.Store(false)
 	h.storeUnchecked.Store(false)
+	h.given.Lineage.Note(warden.StoreProved, true)
 	return nil
 }
+
+func (h *Host) noteWrongStore() {
+	h.given.Lineage.Note(warden.StoreProved, false)
+	h.storeDiffered.Store(true)
+	h.storeUnchecked.Store(true)
+}
+
+// A turn is a lock that a caller can give up waiting for. The zero value is ready for use.
+type turn struct {
+	once sync.Once
+	slot chan struct{}
+}
+
+func (t *turn) lock(ctx context.Context) error {
+	t.once.Do(func() { t.slot = make(chan struct{}, 1) })
+	return take(ctx, t.slot)
+}
+
+func (t *turn) unlock() { <-t.slot }
 
 // recheckStore notices that the cluster has moved to another store since checkStore succeeded. Without every answer it changes nothing.
 func (h *Host) recheckStore() {
@@ -55,8 +84,7 @@ func (h *Host) recheckStore() {
 		return
 	}
 	if _, err := h.ledger.CheckMarks(ctx, h.config.Store); errors.Is(err, ledger.ErrWrongStore) {
-		h.storeDiffered.Store(true)
-		h.storeUnchecked.Store(true)
+		h.noteWrongStore()
 	}
 }
 
@@ -71,6 +99,8 @@ func (h *Host) storeProblem() string {
 		return ledger.ErrStoreInUse.Error()
 	case h.storeDiffered.Load() && h.storeUnchecked.Load():
 		return wrongStoreProblem
+	case h.storeUnmarked.Load():
+		return "no janitor is running that could confirm its store"
 	}
 	return ""
 }

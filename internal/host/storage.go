@@ -87,6 +87,14 @@ func (h *Host) storageRefusal() error {
 	if h.storageShort.Load() {
 		return governor.ErrStorageShort
 	}
+	return h.fullStoreRefusal()
+}
+
+// fullStoreRefusal goes by the store's own word, and not by the capacity.
+func (h *Host) fullStoreRefusal() error {
+	if h.store.FailedWrite().Full {
+		return governor.ErrStorageShort
+	}
 	return nil
 }
 

@@ -30,12 +30,16 @@ const choreFailures = 3
 // repeat does a chore until ctx ends, or the janitor must. Its failure is a problem in the status: at once if it lacks
 // a right, and otherwise if it lasts. That puts the janitor behind the others, so it then goes on with that chore whether it is first or not.
 func (j *Janitor) repeat(ctx context.Context, c chore) error {
-	for failures := 0; ctx.Err() == nil; {
+	for failures, refused := 0, false; ctx.Err() == nil; {
 		began, interval := time.Now(), c.interval
 		var err error
 		if _, failing := j.failing.Load(c.name); failing || !c.onlyFirst || j.isFirst() {
 			err = c.do(ctx)
 		}
+		if refused && err == nil { // another janitor may have left it nothing to write
+			err = blob.ProbeWrite(ctx, j.store, "janitor-"+j.config.Self.Name, 0)
+		}
+		refused = blob.IsDenied(err) || blob.IsFull(err) || refused && err != nil
 		if errors.Is(err, ledger.ErrWrongCluster) || errors.Is(err, ledger.ErrTooOld) {
 			return err
 		}
@@ -45,7 +49,7 @@ func (j *Janitor) repeat(ctx context.Context, c chore) error {
 		if failures++; err == nil || j.isReported(err) {
 			failures = 0
 			j.failing.Delete(c.name)
-		} else if failures >= choreFailures || blob.IsDenied(err) || errors.Is(err, ledger.ErrDenied) {
+		} else if failures >= choreFailures || refused || errors.Is(err, ledger.ErrDenied) {
 			j.failing.Store(c.name, fmt.Sprintf("%s: %.500s", c.name, api.FailureOf(err).Message))
 			interval = min(interval, collectInterval)
 		}
@@ -59,7 +63,7 @@ func (j *Janitor) repeat(ctx context.Context, c chore) error {
 
 // isReported reports whether the status has the cause of a chore's failure already.
 func (j *Janitor) isReported(err error) bool {
-	return j.stranded.Load() || slices.ContainsFunc([]error{errRestored, errWrongStore, ledger.ErrStoreInUse, blob.ErrLifecycle}, func(cause error) bool { return errors.Is(err, cause) })
+	return j.stranded.Load() || slices.ContainsFunc([]error{errRestored, errHeld, errWrongStore, ledger.ErrStoreInUse, blob.ErrLifecycle}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // awaitListed waits until the janitor can tell whether it is first.

@@ -57,6 +57,7 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left l
 // were read. If neither that upload nor any record holds the pack then, no
 // commit can ever refer to it again.
 func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResponse) (deleted listing, err error) {
+	outer := ctx
 	first, err := j.ledger.GetStoreMark(ctx)
 	if err != nil {
 		return nil, err
@@ -66,7 +67,13 @@ func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResp
 		return nil, err
 	}
 	rev, err := j.safeRevision(ctx)
-	if err != nil {
+	if blob.IsFull(err) { // only deletions can make room for the mark
+		defer func() {
+			if err == nil {
+				_, err = j.safeRevision(outer)
+			}
+		}()
+	} else if err != nil {
 		return nil, err
 	}
 	checked := time.Now()
@@ -201,7 +208,7 @@ func (j *Janitor) collectInBackground() func(context.Context) error {
 			return err
 		}
 		// This figure is too old to admit writes by. With a capacity, another task measures.
-		if lately[turn%len(lately)] = now; j.config.Capacity > 0 {
+		if lately[turn%len(lately)] = now; j.config.Capacity > 0 || j.capped.Load() {
 			return nil
 		}
 		return j.ledger.Measure(ctx, func() (uint64, error) { return packs.bytes(), nil })

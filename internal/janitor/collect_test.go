@@ -42,7 +42,7 @@ func TestPacksThatArePutBackAfterARestoreAreKept(t *testing.T) {
 	for name, data := range copies {
 		check(t, store.Put(y.ctx, name, data))
 	}
-	must(y.Fsck(y.ctx, new(api.FsckRequest)))
+	must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true}))
 	for range sliceDigits {
 		check(t, turn(y.ctx))
 	}
@@ -96,7 +96,7 @@ func TestARestoreEndsACollection(t *testing.T) {
 			synctest.Wait()
 			if etcd.backup.Store(backup); accepted {
 				_, _ = y.checkMark(y.ctx)
-				must(y.Fsck(y.ctx, new(api.FsckRequest)))
+				must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true}))
 			}
 			// Those that had been sent, or were waiting for their turn, cannot be called back.
 			err := <-ended

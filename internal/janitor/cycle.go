@@ -22,7 +22,9 @@ func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.Coll
 	// Collecting first makes room for compaction, and shows that the store is ours.
 	res := new(api.CollectResponse)
 	packs, err := j.collect(ctx, res)
-	if err != nil {
+	if blob.IsFull(err) {
+		return nil, api.Errorf(api.Refused, "%d packs were deleted, and the store is still full: %v", res.DeletedPacks, err)
+	} else if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -36,7 +38,7 @@ func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.Coll
 			packs, err = j.collect(ctx, res)
 		}
 		switch {
-		case err != nil && errors.Is(context.Cause(ctx), errStoreAway):
+		case blob.IsFull(err), err != nil && errors.Is(context.Cause(ctx), errStoreAway):
 			res.Unfinished, res.StoredBytes = true, stored+written
 			return res, nil
 		case err != nil:

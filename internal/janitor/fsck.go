@@ -33,6 +33,9 @@ const (
 // copied store, and collection goes on.
 func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResponse, error) {
 	marks, err := j.readMarks(ctx)
+	if err == nil && req.TakeOver && marks.Unclaimed() && !marks.WrongStore() {
+		err = j.takeOver(ctx, marks.StoreMark)
+	}
 	if err == nil && marks.Restored {
 		err = j.followMoves(ctx, marks.StoreMark)
 	}
@@ -54,11 +57,27 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 	if errors.Is(err, ledger.ErrConflict) {
 		err = api.Errorf(api.Unavailable, "during the check, a role has used another copy of the store, or etcd was restored again")
 	}
-	if err != nil && !errors.Is(err, ledger.ErrStoreInUse) { // a drill has its answer, and the status says why nothing is collected
+	if err != nil && !errors.Is(err, ledger.ErrStoreInUse) { // a drill has its answer
 		return nil, err
 	}
+	res.AwaitsTakeOver = marks.Unclaimed() && !marks.WrongStore() && !req.TakeOver && !j.config.OwnsStore
 	res.WrongStore = marks.WrongStore() && !isWhole(res)
 	return res, nil
+}
+
+// takeOver comes before the check, as what is intact may be resumed whatever that finds.
+func (j *Janitor) takeOver(ctx context.Context, restore ledger.StoreMark) error {
+	if err := j.ledger.ClaimStore(ctx, j.store, restore); errors.Is(err, ledger.ErrObjected) {
+		return api.Errorf(api.Invalid, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	j.ledger.TakeOver(restore)
+	m, err := j.readMarks(ctx)
+	if err == nil {
+		_, err = j.markStore(ctx, m)
+	}
+	return err
 }
 
 func isWhole(res *api.FsckResponse) bool { return len(res.Missing)+len(res.Damaged) == 0 }
@@ -139,8 +158,19 @@ type view struct {
 
 // readView reads every record anew, so that it checks the collector's view too.
 func (j *Janitor) readView(ctx context.Context, rev int64) (v view, err error) {
-	v.roots, err = j.ledger.ReadRoots(ctx, rev, func(r ledger.Record) { v.records = append(v.records, r) })
+	v.roots, err = j.ledger.ReadRoots(ctx, rev, eachState(func(r ledger.Record, _ string) { v.records = append(v.records, r) }))
 	return v, err
+}
+
+// eachState also shows visit a lost sandbox's salvaged files, as a record of their own. what names either in a report.
+func eachState(visit func(r ledger.Record, what string)) func(ledger.Record) {
+	return func(r ledger.Record) {
+		visit(r, r.String())
+		if s, ok := r.(*ledger.Sandbox); ok && !s.Destroyed && len(s.Failed.GetSalvage().GetRoot()) > 0 {
+			root, _ := s.Salvaged() // one that cannot be decoded is reported missing
+			visit(&ledger.Sandbox{ID: s.ID, Line: s.Line, Root: root}, "the salvaged files of "+s.String()+" (a plain resume gives them up)")
+		}
+	}
 }
 
 // listView completes a view that has been read.
@@ -323,14 +353,14 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 	users := map[pack.ID][]string{}
 	var uncached []ledger.Commit
 	var runners []*ledger.Sandbox
-	_, readErr := j.ledger.ReadRoots(ctx, 0, func(r ledger.Record) {
+	_, readErr := j.ledger.ReadRoots(ctx, 0, eachState(func(r ledger.Record, what string) {
 		if s, ok := r.(*ledger.Sandbox); ok && s.Destroyed { // it needs nothing, and may have to wait for this very check
 			return
 		}
 		root := ledger.RootOf(r)
 		for _, id := range root.Packs {
 			if f.missing[id] || f.damaged[id] != nil {
-				users[id] = append(users[id], r.String())
+				users[id] = append(users[id], what)
 			}
 		}
 		bad := func(id pack.ID) bool { return f.missing[id] || f.damaged[id] != nil }
@@ -342,13 +372,13 @@ func (j *Janitor) confirm(ctx context.Context, f findings, res *api.CheckRespons
 		}
 		switch why := unreadable[root.Manifest]; {
 		case isDamage(why):
-			res.Damaged = append(res.Damaged, fmt.Sprintf("%v: %v", r, why))
+			res.Damaged = append(res.Damaged, fmt.Sprintf("%s: %v", what, why))
 		case errors.Is(why, blob.ErrNotFound):
-			res.Missing = append(res.Missing, fmt.Sprintf("%v: %v", r, why))
+			res.Missing = append(res.Missing, fmt.Sprintf("%s: %v", what, why))
 		case why != nil:
-			err = fmt.Errorf("reading %v: %w", r, why)
+			err = fmt.Errorf("reading %s: %w", what, why)
 		}
-	})
+	}))
 	if err := errors.Join(err, readErr); err != nil {
 		return err
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	// Capacity limits the cluster's storage in bytes. Zero lifts the limit, so
 	// give every janitor the same.
 	Capacity uint64
+	// OwnsStore says that no other copy of the cluster can be using the store, so that a restore takes it over unasked.
+	OwnsStore bool
 }
 
 // Janitor serves api.Janitor while Run runs.
@@ -77,8 +79,10 @@ type Janitor struct {
 	stranded atomic.Bool
 	// wrongStore says that the store lacked the cluster's mark when that was last read.
 	wrongStore atomic.Bool
-	// storeInUse says that a janitor of the cluster from before a restore has objected.
+	// storeInUse says that the store has yet to be taken over after a restore.
 	storeInUse atomic.Bool
+	// capped says that the cluster had a capacity, any janitor's, when that was last read.
+	capped atomic.Bool
 	// markSeen says that the store had the mark, and one from after any restore.
 	markSeen atomic.Bool
 	// storeUnchecked says that checkStore has not succeeded since the janitor last registered.
@@ -166,12 +170,8 @@ func (j *Janitor) Run(parent context.Context) error {
 	ifFirst("marking the store", markInterval, 0, j.markOnDemand)
 	ifFirst("collection", collectInterval, restFactor, j.collectInBackground())
 	ifFirst("compaction", compactInterval, restFactor, j.compactInBackground)
-	if j.config.Capacity > 0 {
-		ifFirst("measuring", measureInterval, restFactor, func(ctx context.Context) error {
-			_, err := j.measure(ctx)
-			return err
-		})
-	}
+	every("keeping the capacity", expiryInterval, 0, j.keepCapacity)
+	ifFirst("measuring", measureInterval, restFactor, j.measureIfCapped)
 	tasks.Wait()
 
 	if self := j.self.Swap(nil); self != nil {
@@ -200,7 +200,7 @@ func (j *Janitor) renew(ctx context.Context) error {
 	if err := j.checkStore(checking); err != nil && ctx.Err() == nil {
 		slog.Warn("janitor: checking the store", "err", err)
 	}
-	if err := j.ledger.SetCapacity(ctx, j.config.Capacity); err != nil {
+	if err := j.offerCapacity(ctx); err != nil {
 		return err
 	}
 	self, err := j.ledger.Register(ctx, j.config.Self)
@@ -281,6 +281,8 @@ func (j *Janitor) Healthy() error {
 	switch {
 	case j.ledger.Silence() > ledger.DefaultTerm:
 		return errors.New("the janitor cannot reach etcd")
+	case j.ledger.CheckQuota() != nil:
+		return j.ledger.CheckQuota()
 	case j.stranded.Load():
 		return errors.New("the janitor cannot reach the store")
 	}

@@ -229,7 +229,7 @@ func TestRestoredEtcdStopsCollectionUntilFsck(t *testing.T) {
 	}
 	wantNothingDeleted(t, y.Janitor, store, errRestored)
 	y.remove(old)
-	must(y.Fsck(y.ctx, new(api.FsckRequest)))
+	must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true}))
 	check(t, y.renew(y.ctx))
 	y.settle()
 }

@@ -54,7 +54,7 @@ func TestNoVersionIsPurgedBetweenARestoreAndItsFsck(t *testing.T) {
 	if err := j.purgeVersions(ctx); store.purged.Load() {
 		t.Fatalf("it has purged a version, and gives %v", err)
 	}
-	must(j.Fsck(ctx, new(api.FsckRequest)))
+	must(j.Fsck(ctx, &api.FsckRequest{TakeOver: true}))
 	if check(t, j.purgeVersions(ctx)); !store.purged.Load() {
 		t.Error("nothing is purged after fsck")
 	}

@@ -13,6 +13,7 @@ import (
 var (
 	errRestored = api.Errorf(api.Corrupt,
 		"etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
+	errHeld       = api.Errorf(api.Invalid, "collection is on hold until `forkyard gc --release`")
 	errWrongStore = api.Errorf(api.Corrupt,
 		"this is not the store that the cluster last used, so nothing is collected; correct it, or run `forkyard fsck` to accept a whole copy")
 )
@@ -25,8 +26,9 @@ func (j *Janitor) readMarks(ctx context.Context) (ledger.Marks, error) {
 	}
 	j.wrongStore.Store(m.WrongStore())
 	j.markSeen.Store(m.Stored > 0 && !m.WrongStore() && !m.Unclaimed())
-	if !m.Unclaimed() {
-		j.storeInUse.Store(false)
+	j.storeInUse.Store(m.Unclaimed() && !m.WrongStore() && !j.config.OwnsStore)
+	if j.config.OwnsStore {
+		j.ledger.TakeOver(m.StoreMark)
 	}
 	return m, nil
 }
@@ -48,8 +50,8 @@ func (j *Janitor) checkMark(ctx context.Context) (ledger.Marks, error) {
 // markStore returns a later mark than m.
 func (j *Janitor) markStore(ctx context.Context, m ledger.Marks) (ledger.Marks, error) {
 	m, err := j.ledger.MarkStore(ctx, j.store, m)
-	if errors.Is(err, ledger.ErrStoreInUse) {
-		j.storeInUse.Store(true)
+	if err == nil {
+		j.storeInUse.Store(false)
 	} else if errors.Is(err, ledger.ErrWrongStore) {
 		err = errWrongStore
 	}
@@ -72,22 +74,31 @@ func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 }
 
 // safeRevision returns a revision from after the call began, such that a restore
-// of etcd to any earlier one will be noticed.
+// of etcd to any earlier one will be noticed. If the store is too full for the mark, it returns the revision with that error.
 func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
 	m, err := j.checkMark(ctx)
 	if err != nil {
 		return 0, err
 	}
 	raised, err := j.raiseMark(ctx, m)
-	if err == nil && raised.Era() != m.Era() {
-		err = errRestored
+	if err != nil && !blob.IsFull(err) {
+		return 0, err
+	}
+	// What is garbage at a revision from before a hold is so in any backup that is made under it.
+	switch now, err := j.ledger.GetStoreMark(ctx); {
+	case err != nil:
+		return 0, err
+	case now.Era() != m.Era():
+		return 0, errRestored
+	case now.Held:
+		return 0, errHeld
 	}
 	return raised.Rev, err
 }
 
-// markOnDemand gives a new or restored cluster its first mark, and a role that has started the one by which it tells the store from a copy.
+// markOnDemand gives a new cluster its first mark, and a role that has started the one by which it tells the store from a copy.
 func (j *Janitor) markOnDemand(ctx context.Context) error {
-	if m, err := j.ledger.GetStoreMark(ctx); err != nil || m.Stored > 0 && !m.Wanted && !m.Unclaimed() {
+	if m, err := j.ledger.GetStoreMark(ctx); err != nil || m.Stored > 0 && !m.Wanted && !m.Unclaimed() || m.Unclaimed() && j.storeInUse.Load() {
 		return err
 	}
 	m, err := j.readMarks(ctx)
@@ -100,13 +111,18 @@ func (j *Janitor) markOnDemand(ctx context.Context) error {
 // checkWritable comes before a compaction or a purge.
 func (j *Janitor) checkWritable(ctx context.Context) error {
 	m, err := j.checkMark(ctx)
-	if err == nil && m.Stored == 0 {
+	if err == nil && m.Held {
+		err = errHeld
+	} else if err == nil && m.Stored == 0 {
 		_, err = j.raiseMark(ctx, m)
 	}
 	if err != nil {
 		return err
 	}
-	return j.ledger.ProveStore(ctx, j.store)
+	if err = j.ledger.ProveStore(ctx, j.store); errors.Is(err, ledger.ErrUnmarked) {
+		_, err = j.safeRevision(ctx)
+	}
+	return err
 }
 
 func (j *Janitor) objectToClaim(ctx context.Context) error {

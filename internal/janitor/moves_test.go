@@ -46,7 +46,7 @@ func TestABackupOutlivesCompactions(t *testing.T) {
 	}
 	restore := must(y.ledger.GetStoreMark(y.ctx))
 	y.remove(first, second)
-	if res := must(y.Fsck(y.ctx, new(api.FsckRequest))); len(res.Missing)+len(res.Damaged) > 0 {
+	if res := must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true})); len(res.Missing)+len(res.Damaged) > 0 {
 		t.Fatal(res)
 	}
 	check(t, y.renew(y.ctx))

@@ -72,7 +72,7 @@ func TestAWitnessShowsARestoreOnce(t *testing.T) {
 		}
 		seen, y.host = now, must(y.ledger.Register(y.ctx, ledger.Member{Role: ledger.Host}))
 	}
-	must(y.Fsck(y.ctx, new(api.FsckRequest)))
+	must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true}))
 	y.settle()
 	if left := store.names(ledger.StoreMarkPrefix); len(left) != 2 || generation() != seen {
 		t.Errorf("the store has %v, and generation %d became %d", left, seen, generation())

@@ -54,22 +54,25 @@ const (
 	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
 	runPrefix  = "fy/run/"  // + the hash of a name: its lease
 
-	clusterKey    = "fy/cluster"
-	levelKey      = "fy/level"  // absent at level 1
-	rosterKey     = "fy/roster" // put whenever a member record may have changed
-	imagesKey     = "fy/images" // put with any image, from level 2 on
-	capacityKey   = "fy/capacity"
-	usageKey      = "fy/usage"
-	servedKey     = "fy/served" // put all the time by each gateway that takes calls
-	agesKey       = "fy/ages"
-	markKey       = "fy/mark"
-	storedMarkKey = "fy/mark-stored"
-	wantedMarkKey = "fy/mark-wanted" // put by a role that waits for a new mark
-	storeMovedKey = "fy/store-moved" // put when the cluster may move to another copy of its store
-	restoredKey   = "fy/restored"
-	witnessKey    = "fy/witness" // its version is the count of a Witness
-	eraKey        = "fy/era"     // the floor of the last restore
-	floorKey      = "fy/floor"   // after a restore: the generation to which sandboxes are still being raised
+	clusterKey     = "fy/cluster"
+	levelKey       = "fy/level"  // absent at level 1
+	rosterKey      = "fy/roster" // put whenever a member record may have changed
+	imagesKey      = "fy/images" // put with any image, from level 2 on
+	capacityKey    = "fy/capacity"
+	usageKey       = "fy/usage"
+	servedKey      = "fy/served" // put all the time by each gateway that takes calls
+	agesKey        = "fy/ages"
+	markKey        = "fy/mark"
+	storedMarkKey  = "fy/mark-stored"
+	wantedMarkKey  = "fy/mark-wanted" // put by a role that waits for a new mark
+	storeMovedKey  = "fy/store-moved" // put when the cluster may move to another copy of its store
+	heardKey       = "fy/mark-heard"  // the asks that the last mark has found, from level 3 on
+	holdKey        = "fy/collection-held"
+	provisionalKey = "fy/provisional" // until a janitor founds the cluster
+	restoredKey    = "fy/restored"
+	witnessKey     = "fy/witness" // its version is the count of a Witness
+	eraKey         = "fy/era"     // the floor of the last restore
+	floorKey       = "fy/floor"   // after a restore: the generation to which sandboxes are still being raised
 )
 
 // Names are lower-case letters and digits, so that ids fit in host names.

@@ -37,6 +37,8 @@ type Config struct {
 	TLS       *tls.Config
 	// Login may be empty.
 	Login kv.Login
+	// Provisional makes a new cluster wait for Found.
+	Provisional bool
 }
 
 // Ledger is a connection to one cluster's records. It is safe for concurrent use.
@@ -48,7 +50,8 @@ type Ledger struct {
 	store   kv.Store
 	cluster string
 	// lone says that etcd has one endpoint.
-	lone bool
+	lone        bool
+	provisional atomic.Bool
 	// clusterRev is the revision at which clusterKey was last seen to be ours.
 	clusterRev atomic.Int64
 	level      atomic.Uint32
@@ -81,22 +84,31 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if err := checkFitness(ctx, store); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	l, err := OpenStore(ctx, store)
-	if err == nil {
-		l.lone = len(config.Endpoints) == 1
-	}
-	return l, err
+	return open(ctx, store, config)
 }
 
 // OpenStore is Open on any store, which it takes over.
 func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
+	return open(ctx, store, Config{})
+}
+
+func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 	l := &Ledger{BatchBytes: maxBytes, store: store, lanes: lanes{name: randomName()}, opened: time.Now()}
 	l.groups.busy = map[string]bool{}
 	l.closed, l.close = context.WithCancel(context.Background())
-	reads := []kv.Op{kv.Get(clusterKey), kv.Get(levelKey)}
+	members, several := store.(kv.Cluster)
+	if several = several && len(config.Endpoints) > 1; several {
+		if err := l.seekCluster(ctx, members, len(config.Endpoints)); err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+	}
+	founding, reads := append(bar(randomName()), putTopLevel()), []kv.Op{kv.Get(clusterKey), kv.Get(levelKey), kv.Get(provisionalKey)}
+	if config.Provisional {
+		founding = append(founding, kv.Put(provisionalKey, nil))
+	}
 	res, err := l.retry(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Absent(clusterKey)},
-		Then: slices.Concat(bar(randomName()), []kv.Op{putTopLevel()}, reads),
+		Then: slices.Concat(founding, reads),
 		Else: reads,
 	})
 	if err == nil {
@@ -104,10 +116,14 @@ func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
 		l.cluster, _ = decodeCluster(found[0].One())
 		l.clusterRev.Store(found[0].One().Rev)
 		l.noteLevel(found[1].One())
+		l.provisional.Store(found[2].One().Rev != 0)
 		err = l.checkCluster(found[0].One())
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
+	}
+	if l.lone = len(config.Endpoints) == 1; several {
+		members.Expect(clusterKey, func(value []byte) bool { id, _ := decodeCluster(kv.Pair{Value: value}); return id == l.cluster })
 	}
 	return l, nil
 }

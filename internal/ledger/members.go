@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -194,8 +195,8 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	// makes inc look alive for longer.
 	txn := kv.Txn{
 		If:   inc.remembered(),
-		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey)},
-		Else: []kv.Op{kv.Get(key).Keys()},
+		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey)},
+		Else: []kv.Op{kv.Get(key).Keys(), kv.Get(clusterKey).Keys()},
 	}
 	txn.Then = append(txn.Then, deletions...)
 	res, err := l.retryWithin(ctx, txn, timeout)
@@ -203,9 +204,10 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		return err
 	}
 	if !res.Succeeded {
-		return l.forgotten(ctx, inc, res.Replies[0].One())
+		return l.forgotten(ctx, inc, res.Replies[0].One(), res.Replies[1].One())
 	}
 	l.noteLevel(res.Replies[2].One())
+	l.noteStoredMark(res.Replies[3].One())
 	inc.noteClosed(abandoned)
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
@@ -225,7 +227,10 @@ func (inc *Incarnation) remembered() []kv.Cmp {
 }
 
 // forgotten is the error when remembered does not hold. If inc still has its beat, etcd was restored.
-func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, beat kv.Pair) (err error) {
+func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, beat, cluster kv.Pair) (err error) {
+	if cluster.Rev == 0 { // an empty member behind a load balancer
+		return fmt.Errorf("%w: the member that has answered holds no cluster", ErrUnavailable)
+	}
 	if beat.Rev != 0 {
 		err = l.declareRestored(ctx, 0, kv.Exists(beat.Key), "")
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
-	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
@@ -73,30 +72,6 @@ func TestADrainAndAHoldFitEtcdsQuota(t *testing.T) {
 		}
 		if used := etcd.used.Load(); used > fillingQuota {
 			t.Errorf("etcd is past its quota, with %d MiB", used>>20)
-		}
-	})
-}
-
-// mirrored is a store whose writes reach a replica at once.
-type mirrored struct {
-	blob.Store
-	replica blob.Store
-}
-
-func (m mirrored) Put(ctx context.Context, name string, data []byte) error {
-	return errors.Join(m.Store.Put(ctx, name, data), m.replica.Put(ctx, name, data))
-}
-
-func TestAQuickReplicaIsNotTheStore(t *testing.T) {
-	if knownbug.Shows(t, "BS-4", `the replica has passed`) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		f := setUpOn(t, kvtest.New())
-		store, replica := f.copies(t)
-		time.AfterFunc(time.Second, func() { must(f.MarkStore(f.ctx, mirrored{store, replica}, must(f.CheckMarks(f.ctx, store)))) })
-		if f.otherProcess(t).ProveStore(f.ctx, replica) == nil {
-			t.Error("the replica has passed")
 		}
 	})
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -132,6 +133,16 @@ func (l *Ledger) measureSpace(ctx context.Context) {
 // CheckSpace fails with ErrFull while etcd has no room for new records. It never waits.
 func (l *Ledger) CheckSpace() error { return l.checkSpace(0, newRecords) }
 
+var errNoSpace = fmt.Errorf("%w: etcd has reached its quota (NOSPACE), and writes nothing until it is compacted, defragmented and its alarm disarmed", ErrFull)
+
+// CheckQuota fails with ErrFull while etcd takes no writes at all. It never waits.
+func (l *Ledger) CheckQuota() error {
+	if errors.Is(l.CheckSpace(), errNoSpace) {
+		return errNoSpace
+	}
+	return nil
+}
+
 // Crowded reports whether etcd is so near two thirds of its quota, or beyond, that a gateway may be refusing renewals.
 func (l *Ledger) Crowded() bool {
 	l.space.mu.Lock()
@@ -168,7 +179,7 @@ func (s *space) refusalLocked(bytes int64, n need) error {
 	switch wanted := s.seen.Used + s.spared + s.pendingLocked() + bytes; {
 	case n == always:
 	case s.seen.Spent:
-		return fmt.Errorf("%w: etcd has reached its quota (NOSPACE), and writes nothing until it is compacted, defragmented and its alarm disarmed", ErrFull)
+		return errNoSpace
 	case s.seen.Quota > 0 && wanted > s.seen.Quota/3*int64(n):
 		return fmt.Errorf("%w: etcd would hold %d of its %d MiB, and must keep room for pauses; delete sandboxes or snapshots, give them smaller labels and variables, or wait some minutes for its history to be compacted",
 			ErrFull, wanted>>20, s.seen.Quota>>20)

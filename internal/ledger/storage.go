@@ -8,6 +8,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // Storage is the cluster's account of its store, in bytes before replication.
@@ -25,11 +26,26 @@ func (s Storage) Full() bool { return s.Capacity > 0 && s.Stored+s.Reserved > s.
 
 // SetCapacity limits the cluster's storage. Zero lifts the limit.
 func (l *Ledger) SetCapacity(ctx context.Context, bytes uint64) error {
+	return l.SetCapacityAs(ctx, bytes, "")
+}
+
+// GetCapacity returns the limit, and the name of the janitor that has set it, if that is known.
+func (l *Ledger) GetCapacity(ctx context.Context) (bytes uint64, by string, err error) {
+	reply, err := l.readOne(ctx, kv.Get(capacityKey))
+	bytes, n := binary.Uvarint(reply.One().Value)
+	return bytes, string(reply.One().Value[max(n, 0):]), err
+}
+
+// SetCapacityAs is SetCapacity by a janitor. Its name is kept from level 3 on.
+func (l *Ledger) SetCapacityAs(ctx context.Context, bytes uint64, by string) error {
+	if l.Level() < level.Three {
+		by = ""
+	}
 	ch := new(change)
 	if bytes == 0 {
 		ch.delete(capacityKey)
 	} else {
-		ch.put(capacityKey, binary.AppendUvarint(nil, bytes))
+		ch.put(capacityKey, append(binary.AppendUvarint(nil, bytes), by...))
 	}
 	_, err := l.apply(ctx, ch)
 	return err

@@ -11,8 +11,9 @@ import (
 )
 
 // A backup of etcd may be restored beside the cluster that it was taken from, as in a drill. Whatever it wrote to their common
-// store would end that cluster's sandboxes, and its collections would take their packs. So before its first mark it puts
-// a claim there, and waits for a janitor of an earlier era to object.
+// store would end that cluster's sandboxes, and its collections would take their packs. Nothing tells a cluster that has gone from
+// one that is only silent, so it makes no mark until its operator says so. Even then it first puts a claim there, and waits for a janitor of an
+// earlier era to object.
 const (
 	claimName, objectionName = "claim", "objection"
 	// ClaimInterval is how often a janitor looks for a claim.
@@ -20,14 +21,22 @@ const (
 	claimRounds   = 5
 )
 
-// ErrStoreInUse means that a janitor has objected to a claim.
-var ErrStoreInUse = errors.New("the cluster from which etcd's backup was taken is still using the store; stop its janitors, or give this one a copy")
+var (
+	// ErrStoreInUse means that a restored cluster has yet to take its store over.
+	ErrStoreInUse = errors.New("the cluster from which etcd's backup was taken could be still using the store; " +
+		"if that is gone for good, or this one has a copy, run `forkyard fsck --take-over`")
+	// ErrObjected means that a janitor has objected to a claim.
+	ErrObjected = errors.New("the cluster from which etcd's backup was taken is still using the store; stop its janitors, or give this one a copy")
+)
 
 // Unclaimed reports whether no mark has been confirmed since a restore was declared.
 func (m StoreMark) Unclaimed() bool { return m.restoredRev > m.storedRev }
 
-// claimStore fails with ErrStoreInUse, or with ErrConflict once another role has made the claim good.
-func (l *Ledger) claimStore(ctx context.Context, store blob.Store, m StoreMark) error {
+// TakeOver lets this process mark the store after the restore that m has seen.
+func (l *Ledger) TakeOver(m StoreMark) { l.proof.takenEra.Store(m.Era()) }
+
+// ClaimStore fails with ErrObjected.
+func (l *Ledger) ClaimStore(ctx context.Context, store blob.Store, m StoreMark) error {
 	before, err := getIfAny(ctx, store, objectionName)
 	for round := 0; round < claimRounds && err == nil; round++ {
 		if err := errors.Join(store.Put(ctx, claimName, binary.AppendUvarint(nil, m.Era())), sleep(ctx, ClaimInterval)); err != nil {
@@ -38,10 +47,7 @@ func (l *Ledger) claimStore(ctx context.Context, store blob.Store, m StoreMark) 
 			return err
 		}
 		if !bytes.Equal(objection, before) {
-			return ErrStoreInUse
-		}
-		if now, err := l.GetStoreMark(ctx); err == nil && now.Rev != m.Rev {
-			return ErrConflict
+			return ErrObjected
 		}
 	}
 	if err != nil {
@@ -57,7 +63,10 @@ func (l *Ledger) ObjectToClaim(ctx context.Context, store blob.Store) (bool, err
 		return false, err
 	}
 	era, _ := binary.Uvarint(claim)
-	if m, err := l.GetStoreMark(ctx); err != nil || m.Era() >= era {
+	asking, cancel := context.WithTimeout(ctx, ClaimInterval)
+	defer cancel()
+	_, err = l.GetStoreMark(asking) // a cluster whose etcd is silent still needs its store
+	if own := l.proof.era.Load(); own == nil || *own >= era {
 		return false, err
 	}
 	return true, errors.Join(store.Put(ctx, objectionName, []byte(randomName())), store.Delete(ctx, claimName))

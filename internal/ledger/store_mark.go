@@ -29,11 +29,15 @@ type StoreMark struct {
 	Restored bool
 	// Wanted says that a role has asked for a new mark since Rev.
 	Wanted bool
+	// Held says that the operator has stopped collection.
+	Held bool
 
 	etcd    uint64
 	witness Witness
 	// awaited is what Stored must reach before any save is committed.
 	awaited uint64
+	// heard has the asks that were in the store of the mark Stored.
+	heard string
 
 	restoredRev, eraRev, storedRev, movedRev int64
 }
@@ -44,7 +48,7 @@ func (m StoreMark) Era() uint64 { return m.witness.era }
 // GetStoreMark reads the mark.
 func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey),
-		kv.Get(storeMovedKey), kv.Get(wantedMarkKey))
+		kv.Get(storeMovedKey), kv.Get(wantedMarkKey), kv.Get(heardKey), kv.Get(holdKey), kv.Get(provisionalKey))
 	if err != nil {
 		return StoreMark{}, err
 	}
@@ -54,11 +58,16 @@ func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	var m recordpb.Mark
 	err = unmarshal(res.Replies[0].One(), &m)
 	mark := StoreMark{Count: m.Count, Rev: res.Replies[0].One().Rev, etcd: res.Cluster, restoredRev: res.Replies[2].One().Rev}
-	mark.Stored, _ = binary.Uvarint(res.Replies[1].One().Value)
+	mark.Stored = l.noteStoredMark(res.Replies[1].One())
+	mark.heard, mark.Held = string(res.Replies[8].One().Value), res.Replies[9].One().Rev != 0
 	mark.Moved, mark.Restored = mark.Rev != 0 && m.EtcdCluster != res.Cluster, mark.restoredRev != 0
 	mark.witness, mark.eraRev = decodeWitness(res.Replies[4].One(), res.Replies[5].One()), res.Replies[4].One().Rev
 	mark.awaited, _ = binary.Uvarint(res.Replies[6].One().Value)
 	mark.storedRev, mark.movedRev, mark.Wanted = res.Replies[1].One().Rev, res.Replies[6].One().Rev, res.Replies[7].One().Rev > mark.Rev
+	if res.Replies[10].One().Rev == 0 {
+		l.provisional.Store(false)
+	}
+	l.proof.era.Store(new(mark.Era()))
 	return mark, err
 }
 
@@ -92,7 +101,7 @@ func StoreMarkCounts(names []string) (counts []uint64, top uint64) {
 func (m StoreMark) Behind(names []string) bool {
 	_, top := StoreMarkCounts(names)
 	latest, _ := Witnesses(names)
-	return latest.compare(m.witness) > 0 || !m.Restored && (m.Moved || top > m.Count)
+	return latest.compare(m.witness) > 0 || !m.Unclaimed() && (m.Moved || top > m.Count)
 }
 
 // NoticeRestore declares a restore that the names under StoreMarkPrefix show. A host calls it before it registers, as it may be sooner than any janitor.
@@ -122,6 +131,7 @@ func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp
 	ch.require(guard, ErrConflict)
 	ch.spend(once, nil)
 	ch.put(restoredKey, nil)
+	ch.delete(holdKey) // which every backup that was made under one has
 	// Clients may have seen generations that etcd has forgotten, those of an earlier restore too. None rises as fast as time.
 	era := binary.AppendUvarint(nil, max(uint64(time.Now().UnixMilli()), after+1))
 	ch.put(floorKey, era)

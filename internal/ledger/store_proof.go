@@ -9,13 +9,15 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 // A copy of a store has its marks too, so only a new mark tells the two apart (test/model/marks.pml).
 //
 //   - Each count is put in one store, and is confirmed only while it is the highest. So of two copies, one has Stored.
-//   - A process proves its store by finding in it a confirmed mark that was raised after it began.
+//   - A process proves its store by finding in it a confirmed mark that was raised after it began, by a janitor that has
+//     heard it ask there (store_ask.go).
 //   - A mark that is confirmed without such proof may move the cluster to another copy. No save is then committed
 //     until its writer has looked at its own store again.
 const (
@@ -27,11 +29,11 @@ const (
 
 var (
 	// ErrWrongStore means that a store lacks the cluster's latest mark.
-	ErrWrongStore = errors.New("this is not the store that the cluster last used")
+	ErrWrongStore = blob.ErrOtherStore
 	// ErrStoreUnproved means that a commit must wait for ProveStore.
 	ErrStoreUnproved = errors.New("the cluster may have moved to another store")
-
-	errUnmarked = errors.New("no janitor has marked the store yet")
+	// ErrUnmarked means that the proof must wait for a janitor.
+	ErrUnmarked = errors.New("no janitor has marked the store yet")
 )
 
 // storeProof is what this process knows of its store.
@@ -43,7 +45,22 @@ type storeProof struct {
 	doubted atomic.Pointer[uint64]
 	// movedRev is the revision of storeMovedKey that it was last held for.
 	movedRev atomic.Pointer[int64]
+	// stored and era are as etcd last gave them.
+	stored atomic.Uint64
+	era    atomic.Pointer[uint64]
+	// takenEra is that of the last TakeOver.
+	takenEra atomic.Uint64
+	asks     asks
 }
+
+func (p *storeProof) hold(m StoreMark) {
+	p.movedRev.Store(&m.movedRev)
+	p.refused.Store(false)
+	p.held.Store(true)
+}
+
+// InheritProof is for a process that takes the place, and the store, of one that had proved it. ProveStore then needs no janitor.
+func (l *Ledger) InheritProof() { l.proof.held.Store(true) }
 
 // Marks is what etcd and a store say of each other.
 type Marks struct {
@@ -96,11 +113,17 @@ func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error
 	}
 }
 
-// ProveStore must succeed before this process writes a pack, and again after ErrStoreUnproved. It fails with ErrWrongStore or ErrStoreInUse.
+// ProveStore must succeed before this process writes a pack, and again after ErrStoreUnproved. It fails with ErrWrongStore, ErrUnmarked or ErrStoreInUse.
 func (l *Ledger) ProveStore(ctx context.Context, store blob.Store) error {
 	first, err := l.CheckMarks(ctx, store)
 	if err != nil {
 		return err
+	}
+	if first.Unclaimed() {
+		l.proof.held.Store(false)
+	}
+	if !l.proof.held.Load() && l.Level() >= level.Three {
+		return l.askJanitor(ctx, store, first)
 	}
 	l.proof.doubted.CompareAndSwap(nil, &first.Count)
 	stale := min(first.Count, *l.proof.doubted.Load()) // a restore lowers the count
@@ -134,16 +157,14 @@ func (l *Ledger) awaitMark(ctx context.Context, store blob.Store, m Marks, patie
 			// Each raise spoils the one before, so a slow store must be given ever more time.
 			myTurn, patience = m.Count == count || m.Count == m.Stored, 2*patience
 		} else if (m.Stored == 0 || l.proof.refused.Load()) && !founds {
-			err = errUnmarked
+			err = ErrUnmarked
 		} else if m, err = l.raiseMark(ctx, store, m); errors.Is(err, ErrConflict) {
 			myTurn, patience = false, max(patience, markPatience)
 			m, err = l.CheckMarks(ctx, store)
 		}
 	}
 	if err == nil {
-		l.proof.movedRev.Store(&m.movedRev)
-		l.proof.refused.Store(false)
-		l.proof.held.Store(true)
+		l.proof.hold(m.StoreMark)
 	}
 	return m, err
 }
@@ -162,10 +183,8 @@ func (l *Ledger) pollMark(ctx context.Context, patience time.Duration, enough fu
 
 // raiseMark raises the count, puts it in the store and confirms it. It fails with ErrConflict if m is out of date, or another overtakes it.
 func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Marks, err error) {
-	if m.Unclaimed() {
-		if err := l.claimStore(ctx, store, m.StoreMark); err != nil {
-			return m, err
-		}
+	if m.Unclaimed() && l.proof.takenEra.Load() != m.Era() && !m.WrongStore() { // no cluster runs on a store that is behind its own backup
+		return m, ErrStoreInUse
 	}
 	m.Count = max(m.Count, m.Top) + 1
 	raise := new(change)
@@ -179,7 +198,15 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 	if err := store.Put(ctx, StoreMarkName(m.Count), nil); err != nil {
 		return m, err
 	}
+	heard, err := l.hearAsks(ctx, store)
+	if err != nil {
+		return m, err
+	}
 	confirm, moves := new(change), !l.proof.held.Load()
+	if heard != m.heard {
+		confirm.put(heardKey, []byte(heard))
+	}
+	confirm.require(kv.Unchanged(eraKey, m.eraRev), ErrConflict)
 	confirm.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
 	confirm.require(kv.Unchanged(storeMovedKey, m.movedRev), ErrConflict)
 	if confirm.put(storedMarkKey, binary.AppendUvarint(nil, m.Count)); moves {
@@ -188,7 +215,7 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 	if m.storedRev, err = l.apply(ctx, confirm); moves {
 		m.movedRev = m.storedRev
 	}
-	m.Stored, m.Top = m.Count, m.Count
+	m.Stored, m.Top, m.heard = m.Count, m.Count, heard
 	return m, err
 }
 

@@ -49,7 +49,12 @@ func TestOfTwoCopiesOnlyOneIsProvedHoweverManyStartAtOnce(t *testing.T) {
 		var all sync.WaitGroup
 		for i := range errs {
 			l := f.otherProcess(t)
-			all.Go(func() { errs[i] = l.ProveStore(f.ctx, slowPuts{[]blob.Store{a, b}[i%2]}) })
+			all.Go(func() {
+				store := slowPuts{[]blob.Store{a, b}[i%2]}
+				if errs[i] = l.ProveStore(f.ctx, store); errors.Is(errs[i], ErrUnmarked) { // as a janitor does
+					_, errs[i] = l.MarkStore(f.ctx, store, must(l.ReadMarks(f.ctx, store)))
+				}
+			})
 			time.Sleep(300 * time.Millisecond)
 		}
 		all.Wait()
@@ -91,7 +96,44 @@ func TestARefusedHostDoesNotMarkAReplicaThatHasCaughtUp(t *testing.T) {
 		mark, host := must(f.MarkStore(f.ctx, store, must(f.CheckMarks(f.ctx, store)))), f.otherProcess(t)
 		wantErr(t, "a replica that is behind", host.ProveStore(f.ctx, replica), ErrWrongStore)
 		wantErr(t, "catching up", replica.Put(f.ctx, StoreMarkName(mark.Count), nil), nil)
-		wantErr(t, "the next try, with no janitor", host.ProveStore(f.ctx, replica), errUnmarked)
+		wantErr(t, "the next try, with no janitor", host.ProveStore(f.ctx, replica), ErrUnmarked)
 		wantErr(t, "a save in the right store", f.save(), nil)
+	})
+}
+
+// mirrored is a store whose writes reach a replica at once.
+type mirrored struct {
+	blob.Store
+	replica blob.Store
+}
+
+func (m mirrored) Put(ctx context.Context, name string, data []byte) error {
+	return errors.Join(m.Store.Put(ctx, name, data), m.replica.Put(ctx, name, data))
+}
+
+// BS-4.
+func TestAQuickReplicaIsNotTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := setUpOn(t, kvtest.New())
+		store, replica := f.copies(t)
+		time.AfterFunc(time.Second, func() { must(f.MarkStore(f.ctx, mirrored{store, replica}, must(f.CheckMarks(f.ctx, store)))) })
+		if f.otherProcess(t).ProveStore(f.ctx, replica) == nil {
+			t.Error("the replica has passed")
+		}
+	})
+}
+
+// BS-3.
+func TestOnlyAJanitorsMarkProvesANewHostsStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := setUpOn(t, kvtest.New())
+		store, copied := f.copies(t)
+		right, wrong := f.otherProcess(t), f.otherProcess(t)
+		wantErr(t, "an up-to-date copy", wrong.ProveStore(f.ctx, copied), ErrUnmarked)
+		wantErr(t, "the store", right.ProveStore(f.ctx, store), ErrUnmarked)
+		must(f.MarkStore(f.ctx, store, must(f.CheckMarks(f.ctx, store))))
+		wantErr(t, "the copy, after a mark", wrong.ProveStore(f.ctx, copied), ErrWrongStore)
+		wantErr(t, "the store, after it", right.ProveStore(f.ctx, store), nil)
+		synctest.Wait()
 	})
 }

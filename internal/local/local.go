@@ -127,6 +127,7 @@ func run(ctx context.Context, config Config, out io.Writer, use func(context.Con
 		if err := wire.Generate(keyDir, nil); err != nil {
 			return err
 		}
+		config.JanitorFlags = append(config.JanitorFlags, "--new-cluster")
 	}
 	keys, err := wire.Load(keyDir)
 	if err != nil {
@@ -151,6 +152,9 @@ func run(ctx context.Context, config Config, out io.Writer, use func(context.Con
 	}
 	if config.Store == "" {
 		config.Store = filepath.Join(dir, "store")
+		if _, err := os.Readlink(config.Store); err != nil { // a copy of dir would share what a link leads to
+			config.JanitorFlags = append(config.JanitorFlags, "--owns-store")
+		}
 		fmt.Fprintf(out, "The store is the directory %s: one copy. --store takes an S3 bucket.\n", config.Store)
 	}
 	port, err := reserve(cmp.Or(config.Listen, DefaultListen))

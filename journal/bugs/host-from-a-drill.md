@@ -11,13 +11,14 @@
 | It sees | So it |
 |---|---|
 | One that has renewed since before the witness was written | Forgets the witness, as no member outlives a restore. |
+| Another host that has a sandbox | Takes no work, and asks the operator in `status`. |
 | Another host renewing, and the witness is of a later era, as that of a drill by the manual is | Takes no work, and asks the operator in `status`. |
-| Neither | Declares the restore, as before. |
+| None of these | Declares the restore, as before. |
 
 Never declaring from a host's disk would be simpler, but a restore of both without `--restored` would then take handles back in silence.
 
 **Cost.** Such a host starts 2.5 s later.
 If both are restored without `--restored`, to before an earlier restore, and a host with no evidence starts first, the restore is reported and not declared.
-A drill on copied disks without `--restored` begins no era. It still misleads a cluster whose hosts and janitors have all restarted since, and that has saved less than the drill.
+A drill on copied disks without `--restored` begins no era. It still misleads a cluster that runs no sandbox, has saved less than the drill, and whose hosts and janitors have all restarted since. That loses no state, but all is `SandboxLost` until resumed.
 
 **Test.** `TestAHostFromARestoreDrillHarmsNoOther` failed without the fix. `TestAKeptWitnessDeclaresOnlyALikelyRestore` has each row.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -65,7 +66,7 @@ func TestABackupBringsBackWhatWasCompactedSince(t *testing.T) {
 				s.copyDir("store", store)
 			}
 			s.startJanitor(store)
-			must(s.run(fsck...))(t)
+			must(s.run(append(fsck, "--take-over")...))(t)
 			must(s.run("gc"))(t)
 			s.startHost("after", store)
 			box = s.Sandbox(box.ID)
@@ -134,6 +135,9 @@ func TestADrillOnTheRealStoreHarmsNothing(t *testing.T) {
 		t.Fatal("the drill may collect")
 	}
 	drill.awaitProblem("still using the store")
+	if out, err := drill.run("fsck", "--take-over"); err == nil || !strings.Contains(out, "stop its janitors") {
+		t.Fatal("the drill has taken the store over")
+	}
 	drill.shutDown()
 
 	must(s.run("gc"))(t)

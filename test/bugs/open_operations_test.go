@@ -20,17 +20,14 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/embedded"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
+// OT-2.
 func TestADrainOutlastsItsDaemon(t *testing.T) {
-	if knownbug.Shows(t, "OT-2", `the drained host is live`) {
-		return
-	}
 	c, ctx := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
 	was := must(c.Status(ctx, true))(t).Hosts[0].Incarnation
 	check(t, c.Command(ctx, "drain", "host0").Run())
@@ -45,10 +42,8 @@ func TestADrainOutlastsItsDaemon(t *testing.T) {
 	}
 }
 
+// RK-6.
 func TestASpareJanitorDoesNotLiftTheCapacity(t *testing.T) {
-	if knownbug.Shows(t, "RK-6", `the capacity is 0`) {
-		return
-	}
 	s, ctx := newSite(t), t.Context()
 	s.start("limited", "janitor", "--name", "limited", "--store", s.path("store"), "--capacity", "600MiB")
 	eventually(t, "it runs", func() bool { return s.status().Janitors == 1 })
@@ -93,10 +88,8 @@ func distantEtcd(t *testing.T, current *atomic.Pointer[embedded.Server]) string 
 	return listener.Addr().String()
 }
 
+// OT-15.
 func TestAnEmptyMemberOfEtcdEndsNoHost(t *testing.T) {
-	if knownbug.Shows(t, "OT-15", `on the word of a stranger`) {
-		return
-	}
 	s, ctx := newSite(t), t.Context()
 	var reinstalled atomic.Pointer[embedded.Server]
 	records := must(ledger.Open(ctx, ledger.Config{Endpoints: append(s.etcd.Endpoints(), distantEtcd(t, &reinstalled))}))(t)
@@ -112,10 +105,8 @@ func TestAnEmptyMemberOfEtcdEndsNoHost(t *testing.T) {
 	}
 }
 
+// OT-8.
 func TestARoleLogsInAgainAfterARestore(t *testing.T) {
-	if knownbug.Shows(t, "OT-8", `after the restore: etcd is unavailable`) {
-		return
-	}
 	s, ctx := newSite(t), t.Context()
 	admin := must(clientv3.New(clientv3.Config{Endpoints: s.etcd.Endpoints(), Logger: zap.NewNop()}))(t)
 	defer admin.Close()
@@ -155,43 +146,47 @@ func deploy(t *testing.T, script string) {
 	}
 }
 
+// OT-3.
 func TestAMemberIsReplacedWhileAnotherIsOut(t *testing.T) {
-	if knownbug.Shows(t, "OT-3", `member count is unequal`) {
-		return
-	}
 	check(t, exec.Command(clustertest.Checkout()+"/deploy/etcd.sh", "build").Run())
 	deploy(t, `for i in 0 1 2 3 4; do echo "etcd$i 127.0.0.1 $((2379 + 2 * i))"; done >$D/layout
 		deploy/etcd.sh $D up
 		ask() { curl -sf --noproxy '*' "http://127.0.0.1:$1/v3/$2" -d "$3"; }
 		id=$(ask 2387 maintenance/status {} | grep -oP 'member_id":"\K\d+')
 		until ask 2379 cluster/member/remove "{\"ID\":\"$id\"}" >/dev/null; do sleep 1; done # as its own start does first
-		PATIENCE=30 deploy/etcd.sh $D replace etcd3 || { grep -o 'member count is unequal' $D/log/etcd3.log; exit 1; }`)
+		PATIENCE=30 deploy/etcd.sh $D replace etcd3 || { grep -o 'member count is unequal' $D/log/etcd3.log; exit 1; }
+		deploy/etcd.sh $D replace etcd4
+		deploy/etcd.sh $D stop etcd1 etcd2; rm -r $D/etcd1 $D/etcd2
+		deploy/etcd.sh $D start; deploy/etcd.sh $D wait`)
 }
 
-// A process in the directory stands for the daemon that has got the pid after a reboot.
+// OT-9. A process in the directory stands for the daemon that has got the pid after a reboot.
 func TestAStalePidFileEndsNoOtherDaemon(t *testing.T) {
-	if knownbug.Shows(t, "OT-9", `the other daemon is gone`) {
-		return
-	}
 	deploy(t, `cd $D; sleep 99 & cd -; echo $! | tee $D/etcd0.pid >$D/etcd1.pid
 		deploy/etcd.sh $D stop etcd0
 		kill -0 $! || { echo the other daemon is gone; exit 1; }`)
 }
 
-// A process that ignores SIGTERM stands for a host whose etcd and store have stopped first.
+// OT-10. A process that ignores SIGTERM stands for a host whose etcd and store have stopped first.
 func TestAStopThatKillsAHostFails(t *testing.T) {
-	if knownbug.Shows(t, "OT-10", `it has killed the host, and succeeded`) {
-		return
-	}
 	deploy(t, `echo 127.0.0.1 etcd storage host >$D/machines
 		trap '' TERM; cd $D; sleep 99 & cd -; echo $! >$D/host0.pid
 		if PATIENCE=2 deploy/cluster.sh $D/machines $D stop host && ! kill -0 $!; then echo it has killed the host, and succeeded; exit 1; fi`)
 }
 
+// OT-10. A listener stands for a host that is still saving on another machine.
+func TestAMachineKeepsItsEtcdUntilOtherHostsHaveStopped(t *testing.T) {
+	check(t, exec.Command(clustertest.Checkout()+"/deploy/etcd.sh", "build").Run())
+	deploy(t, `ip address add 198.18.0.9 dev lo; printf '127.0.0.1 etcd\n198.18.0.9 host\n' >$D/machines; export INSECURE=1
+		python3 -c 'import socket, time; s = socket.create_server(("198.18.0.9", 7781)); time.sleep(180)' &
+		deploy/cluster.sh $D/machines $D up
+		until : </dev/tcp/198.18.0.9/7781; do sleep 0.1; done
+		if PATIENCE=2 deploy/cluster.sh $D/machines $D stop || ! kill -0 $(<$D/etcd0.pid); then echo etcd has not waited; exit 1; fi
+		kill $!; deploy/cluster.sh $D/machines $D stop; test ! -e $D/etcd0.pid`)
+}
+
+// OT-1.
 func TestADrillOnTheRealStoreCollectsNothingWhileNoJanitorObjects(t *testing.T) {
-	if knownbug.Shows(t, "OT-1", `the drill has collected`) {
-		return
-	}
 	s, drill, ctx := newSite(t), newSite(t), t.Context()
 	s.startJanitor("store")
 	s.startHost("host", "store")

@@ -110,7 +110,20 @@ func TestDrainOfARestartedHost(t *testing.T) {
 	drain("control, with no crash", "host1", func() {})
 
 	eventually(t, "host1 is seen to drain", func() bool { return slices.Equal(statesOf(ctx, t, c, "host1"), []string{"draining"}) })
+	last := ""
+	isAfresh := func() bool {
+		return slices.ContainsFunc(must(c.Status(ctx, true))(t).Hosts, func(h *api.HostStatus) bool {
+			fresh := h.Name == "host1" && h.State == "live" && h.Incarnation != last
+			if fresh {
+				last = h.Incarnation
+			}
+			return fresh
+		})
+	}
+	check(t, syscall.Kill(c.PID("host1"), syscall.SIGTERM)) // only a restart ends a drain
+	eventually(t, "host1 has restarted", isAfresh)
+	check(t, must(c.Create(ctx, "base", client.Options{Host: "host1"}))(t).Destroy(ctx)) // it is ready
 	crash(t, c, "host1")
-	eventually(t, "host1 has started afresh", func() bool { return slices.Contains(statesOf(ctx, t, c, "host1"), "live") })
+	eventually(t, "host1 has started afresh", isAfresh)
 	drain("after a crash of the daemon alone", "host1", func() {})
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// OP-1. With no janitor, the first host to start marks its own store.
+// OP-1 and BS-3. The host on the copy that was left is the first to start.
 func TestAHostOnAnEarlierCopyOfTheStoreTakesNoWork(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
@@ -18,9 +18,11 @@ func TestAHostOnAnEarlierCopyOfTheStoreTakesNoWork(t *testing.T) {
 	s.end("janitor", syscall.SIGTERM)
 	s.copyDir("old", "new")
 
+	s.startHost("stale", "old")
+	s.awaitProblem("host stale: no janitor")
+	s.startJanitor("new")
 	s.startHost("moved", "new")
 	check(t, s.importBare(t.Context()))
-	s.startHost("stale", "old")
 	s.awaitProblem("host stale: its store is not the one")
 }
 

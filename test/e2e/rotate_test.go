@@ -159,12 +159,11 @@ func (f *fleet) expectVersion(yard *client.Client, gateway, host *member) {
 	out, err := f.command("version").Output()
 	check(f.t, err)
 	want := strings.Fields(string(out))[1]
-	machine, _, _ := strings.Cut(gateway.address, ":")
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		status, err := yard.Status(f.t.Context(), false)
 		check(f.t, err)
 		isHost := func(h *api.HostStatus) bool { return h.Name == host.name && h.Answering && h.Version == want }
-		if status.GatewayVersions[machine] == want && slices.ContainsFunc(status.Hosts, isHost) {
+		if status.GatewayVersions[gateway.address] == want && slices.ContainsFunc(status.Hosts, isHost) {
 			f.t.Logf("%s and %s run %s; the gateways run %v", gateway.name, host.name, want, status.GatewayVersions)
 			return
 		}

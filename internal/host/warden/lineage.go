@@ -15,11 +15,38 @@ import (
 type Lineage struct {
 	// Bequests are those of the last daemon.
 	Bequests []Bequest
-	// file has the incarnation in lineageBytes, and then the bequests' notes.
+	// file has the incarnation and a byte for each Fact in lineageBytes, and then the bequests' notes.
 	file *os.File
 }
 
-const lineageBytes = 64
+const incarnationBytes, lineageBytes = 48, 64
+
+// A Fact is what a daemon leaves to all that follow it.
+type Fact int64
+
+// The facts.
+const (
+	// StoreProved: the store has been found to be the cluster's.
+	StoreProved Fact = incarnationBytes + iota
+	// Drained: the operator has drained the host.
+	Drained
+)
+
+// Note records whether a fact holds.
+func (l *Lineage) Note(fact Fact, holds bool) {
+	var value [1]byte
+	if holds {
+		value[0] = 1
+	}
+	_, _ = l.file.WriteAt(value[:], int64(fact)) // only the zero Lineage fails
+}
+
+// Holds reports what was last noted.
+func (l *Lineage) Holds(fact Fact) bool {
+	var value [1]byte
+	_, _ = l.file.ReadAt(value[:], int64(fact)) // the zero Lineage has none
+	return value[0] == 1
+}
 
 func newLineage() (*Lineage, error) {
 	fd, err := unix.MemfdCreate("lineage", unix.MFD_CLOEXEC)
@@ -57,7 +84,7 @@ func inheritLineage(fd int) (l Lineage, err error) {
 
 // Succeed records this daemon's incarnation, and returns the last that was recorded, or "". The zero Lineage has none.
 func (l *Lineage) Succeed(incarnation string) (last string) {
-	var old, next [lineageBytes]byte
+	var old, next [incarnationBytes]byte
 	copy(next[:], incarnation)
 	_, _ = l.file.ReadAt(old[:], 0)   // at first it is empty
 	_, _ = l.file.WriteAt(next[:], 0) // or else a janitor fences this one

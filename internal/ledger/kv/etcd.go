@@ -28,9 +28,10 @@ import (
 // The stock client takes members in turn, so a frozen one would stall a third
 // of all calls for as long as gRPC's keepalive takes to notice.
 type etcd struct {
-	conns   []*grpc.ClientConn
-	quotas  map[*grpc.ClientConn]*quotaGauge
-	current atomic.Uint32
+	conns     []*grpc.ClientConn
+	quotas    map[*grpc.ClientConn]*quotaGauge
+	current   atomic.Uint32
+	strangers strangers
 }
 
 // slow is just under the interval of renewals, so that the next goes to another member.
@@ -130,6 +131,9 @@ func (e *etcd) Space(ctx context.Context) (space Space, err error) {
 func (e *etcd) Txn(ctx context.Context, txn Txn) (result Result, err error) {
 	err = e.try(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
 		res, err := pb.NewKVClient(conn).Txn(ctx, request(txn))
+		if err == nil {
+			err = e.checkMember(ctx, conn, res.Header.ClusterId)
+		}
 		if err == nil {
 			result = Result{Succeeded: res.Succeeded, Replies: replies(res), Rev: res.Header.Revision, Cluster: res.Header.ClusterId}
 		}

@@ -14,7 +14,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 )
 
 // ErrDenied means that etcd does not let this user make the request. An operator can cure that, so it counts as an outage.
@@ -27,6 +29,10 @@ type Login struct{ User, PasswordFile string }
 const loginRest = time.Second
 
 const loginTimeout = time.Minute
+
+// muteToken is how long a member may answer no call before its token is doubted. A token ends in a place in etcd's log, which a restore
+// begins again, and etcd waits to get there.
+const muteToken = 3 * time.Second
 
 // Option returns what Dial needs to log in.
 func (l Login) Option() Option {
@@ -47,8 +53,12 @@ type session struct {
 	token     string
 	failure   error
 	refusedAt time.Time
+	// muteSince is when the first call that has run out of time since the last answer or login was sent.
+	muteSince time.Time
 	// logins counts the answers that gave a token, or said that none is needed.
 	logins int
+	// doubts counts those since a call last succeeded.
+	doubts int
 }
 
 func (s *session) intercept(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
@@ -64,10 +74,28 @@ func (s *session) intercept(ctx context.Context, method string, req, reply any, 
 		if token != "" {
 			signed = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
 		}
-		if err = invoke(signed, method, req, reply, conn, opts...); stale > 0 || !wantsLogin(err) {
+		sent := time.Now()
+		err = invoke(signed, method, req, reply, conn, opts...)
+		if s.noteOutcome(ctx, conn, sent, err); stale > 0 || !wantsLogin(err) {
 			return err
 		}
 		stale = login
+	}
+}
+
+// noteOutcome logs in again, beside the calls, if the token may be why they get no answer. One login at a time cannot flood a slow etcd.
+func (s *session) noteOutcome(ctx context.Context, conn *grpc.ClientConn, sent time.Time, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case err == nil:
+		s.muteSince, s.doubts = time.Time{}, 0
+	case status.Code(err) != codes.DeadlineExceeded || s.token == "" || s.pending != nil:
+	case s.muteSince.IsZero():
+		s.muteSince = sent
+	case time.Since(s.muteSince) > muteToken<<min(s.doubts, 4):
+		s.muteSince, s.pending = time.Time{}, make(chan struct{})
+		go s.logIn(context.WithoutCancel(ctx), conn)
 	}
 }
 
@@ -108,7 +136,7 @@ func (s *session) logIn(ctx context.Context, conn *grpc.ClientConn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil || errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled) {
-		s.token, s.logins = res.GetToken(), s.logins+1
+		s.token, s.logins, s.doubts = res.GetToken(), s.logins+1, s.doubts+1
 	} else if s.failure = err; isDenial(err) {
 		s.refusedAt = time.Now()
 	}
@@ -121,7 +149,8 @@ func isOneOf(err error, kinds ...error) bool {
 }
 
 func wantsLogin(err error) bool {
-	return isOneOf(err, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCUserEmpty)
+	return isOneOf(err, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCUserEmpty) ||
+		status.Convert(err).Message() == "auth: revision in header is old" // etcd 3.4.16 does not translate it
 }
 
 func isDenial(err error) bool {

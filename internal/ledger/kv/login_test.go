@@ -1,5 +1,3 @@
-//go:build known
-
 package kv
 
 import (
@@ -7,15 +5,10 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
-// The words are from the log of etcd 3.4.16. That it sends them as a plain error is inferred.
+// OT-13. The words are from the log of etcd 3.4.16. That it sends them as a plain error is inferred.
 func TestAnEarlyEtcdsOldRevisionAsksForALogin(t *testing.T) {
-	if knownbug.Shows(t, "OT-13", `no login follows`) {
-		return
-	}
 	if !wantsLogin(status.Error(codes.Unknown, "auth: revision in header is old")) {
 		t.Error("no login follows")
 	}

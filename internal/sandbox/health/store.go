@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -12,8 +13,8 @@ const strandedAfter = 5 * time.Second
 type Store struct {
 	// unreachable says why the last probe failed, and is nil if it did not.
 	unreachable atomic.Pointer[string]
-	// denied says that a write was denied, and none has been taken since.
-	denied atomic.Bool
+	// failed is a write that has failed, if none of its size has been taken since.
+	failed atomic.Pointer[FailedWrite]
 	// silence is for how long some part of the store has not answered reads. The Monitor keeps it.
 	silence atomic.Int64
 }
@@ -27,11 +28,28 @@ func (s *Store) NoteProbe(problem string) {
 	}
 }
 
-// NoteWrite is for one that the store has taken, or has denied.
-func (s *Store) NoteWrite(denied bool) { s.denied.Store(denied) }
+// Reached reports whether the last probe has succeeded.
+func (s *Store) Reached() bool { return s.unreachable.Load() == nil }
 
-// Denied reports whether the store has denied the last write that it has answered.
-func (s *Store) Denied() bool { return s.denied.Load() }
+// A FailedWrite is one that the store has refused, or has never answered. A store that is nearly full still takes smaller ones.
+type FailedWrite struct {
+	Bytes int
+	// Full says that the store had no room for it.
+	Full bool
+}
+
+// NoteWrite is for one that the store has taken.
+func (s *Store) NoteWrite(bytes int) {
+	if failed := s.failed.Load(); failed != nil && bytes >= failed.Bytes {
+		s.failed.CompareAndSwap(failed, nil)
+	}
+}
+
+// NoteFailedWrite is for any other.
+func (s *Store) NoteFailedWrite(failed FailedWrite) { s.failed.Store(&failed) }
+
+// FailedWrite returns the last, unless the store has since taken one as large.
+func (s *Store) FailedWrite() FailedWrite { return *cmp.Or(s.failed.Load(), &FailedWrite{}) }
 
 // Stranded reports whether the store does not answer this host, or denies its writes.
 func (s *Store) Stranded() bool {
@@ -43,7 +61,9 @@ func (s *Store) Problems() (all []string) {
 	if problem := s.unreachable.Load(); problem != nil {
 		all = append(all, *problem)
 	}
-	if s.Denied() {
+	if failed := s.failed.Load(); failed != nil && failed.Full {
+		all = append(all, "the store is full and refuses its writes, so it can save nothing")
+	} else if failed != nil {
 		all = append(all, "the store refuses its writes, so it can save nothing")
 	}
 	return all

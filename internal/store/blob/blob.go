@@ -92,14 +92,19 @@ func Replicated(s Store) bool {
 }
 
 // Prefixed returns the part of a store that belongs to one cluster.
-func Prefixed(s Store, clusterID string) Store { return prefixed{s, clusterID + "/"} }
+func Prefixed(s Store, clusterID string) Store { return prefixed{store: s, prefix: clusterID + "/"} }
 
 type prefixed struct {
 	store  Store
 	prefix string
+	// guarding may be nil.
+	guarding *guarding
 }
 
 func (p prefixed) Put(ctx context.Context, name string, data []byte) error {
+	if g := p.guarding; g != nil && strings.HasPrefix(name, g.under) {
+		return g.put(ctx, p.store, p.prefix+name, data)
+	}
 	return p.store.Put(ctx, p.prefix+name, data)
 }
 

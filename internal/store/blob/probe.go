@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"net/url"
+	"strings"
 	"syscall"
 	"time"
 
@@ -44,6 +46,23 @@ func Refusal(err error) string {
 func IsDenied(err error) bool {
 	reply, _ := errors.AsType[minio.ErrorResponse](err)
 	return reply.StatusCode == http.StatusForbidden || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
+}
+
+// IsFull reports whether err is the store's answer that its disks, or the bucket's quota, have no room.
+func IsFull(err error) bool {
+	reply, _ := errors.AsType[minio.ErrorResponse](err)
+	return reply.StatusCode == http.StatusInsufficientStorage || strings.HasSuffix(reply.Code, "QuotaExceeded") ||
+		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// ProbeWrite returns nil if the store takes an object of that size, or of a byte. Some limit how often one is written, so each writer has its own.
+func ProbeWrite(ctx context.Context, store Store, writer string, size int) error {
+	name := "write-probe-" + url.PathEscape(writer)
+	err := store.Put(asProbe(ctx), name, make([]byte, max(size, 1)))
+	if err == nil {
+		_ = store.Delete(asProbe(ctx), name) // or else the next probe does
+	}
+	return err
 }
 
 // Names lists the objects under a prefix that has few.

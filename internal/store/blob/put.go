@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -25,11 +26,19 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 		return describe("put", name, err)
 	}
 	defer leave()
+	ctx = WithCheck(ctx, func([]byte) bool { return true }) // a refusal is the answer only once every endpoint has had its turn
 	lent := lend(data)
 	defer lent.end()
+	var failed atomic.Bool
 	put := func(withChecksum bool) error {
 		_, err := callKnocking(ctx, s.endpoints, s.other, int64(len(data)), s.knock(name), func(ctx context.Context, c *minio.Core) (struct{}, error) {
-			return struct{}{}, s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
+			err := s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
+			if err == nil {
+				err = s.passGuard(ctx, c)
+			} else if ctx.Err() == nil {
+				failed.Store(true)
+			}
+			return struct{}{}, err
 		})
 		return err
 	}
@@ -39,7 +48,17 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 			s.refusesChecksum.Store(true)
 		}
 	}
+	if IsUnanswered(err) && failed.Load() {
+		err = fmt.Errorf("%w: %w", errTriesFailed, err)
+	}
 	return describe("put", name, err)
+}
+
+var errTriesFailed = errors.New("its tries have failed")
+
+// IsUnanswered reports whether a Put has only run out of its time, before CallTimeout and with no try that failed. The store may just be busy.
+func IsUnanswered(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, errTriesFailed) && !IsSilent(err)
 }
 
 // tryPut succeeds only on proof that the store has the bytes. A proxy's own page may have the status 200 too, and even an ETag.
@@ -61,6 +80,9 @@ func (s *s3Store) tryPut(ctx context.Context, c *minio.Core, name string, data *
 	info, err := c.PutObject(ctx, s.bucket, name, &watchedReader{ctx: ctx, body: data.reader()}, data.size, digest, "", opts)
 	if withChecksum && minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
 		return fmt.Errorf("%w: %w", errRejected, err)
+	}
+	if IsFull(err) { // whose status would have it tried for minutes, and then reported as silence
+		return refusal{err}
 	}
 	if err != nil || strings.EqualFold(info.ETag, hex.EncodeToString(sum)) || withChecksum && info.ChecksumCRC32C == checksum {
 		return err

@@ -1,0 +1,50 @@
+package janitor
+
+import (
+	"context"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// Of the running janitors' capacities the lowest counts.
+
+// offerCapacity is for a janitor that is starting. It replaces any capacity but a lower one of another that is still there.
+func (j *Janitor) offerCapacity(ctx context.Context) error {
+	set, by, err := j.ledger.GetCapacity(ctx)
+	if err == nil {
+		err = j.members.Refresh(ctx)
+	}
+	if err != nil || set > 0 && !j.wantsLess(set) && by != j.config.Self.Name && j.isListed(by) {
+		return err
+	}
+	return j.ledger.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
+}
+
+func (j *Janitor) isListed(name string) bool {
+	return slices.ContainsFunc(j.members.List(), func(s ledger.Status) bool { return s.Role == ledger.Janitor && s.Name == name })
+}
+
+func (j *Janitor) wantsLess(than uint64) bool {
+	return j.config.Capacity > 0 && (than == 0 || j.config.Capacity < than)
+}
+
+// keepCapacity sets this janitor's again after another has lifted or raised it, or has gone.
+func (j *Janitor) keepCapacity(ctx context.Context) error {
+	set, by, err := j.ledger.GetCapacity(ctx)
+	if err != nil {
+		return err
+	}
+	j.capped.Store(set > 0)
+	if j.wantsLess(set) || j.config.Capacity > 0 && by != "" && by != j.config.Self.Name && !j.isListed(by) {
+		return j.ledger.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
+	}
+	return nil
+}
+
+func (j *Janitor) measureIfCapped(ctx context.Context) (err error) {
+	if j.capped.Load() {
+		_, err = j.measure(ctx)
+	}
+	return err
+}

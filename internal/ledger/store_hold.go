@@ -1,0 +1,24 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/forkyard/forkyard/internal/level"
+)
+
+// HoldCollection stops collection and compaction, or lets them go on. From a hold on, no pack is deleted that a record holds then
+// or later, so a copy of the store that is made meanwhile has all that an earlier backup of etcd needs. once is as in Commit.
+func (l *Ledger) HoldCollection(ctx context.Context, hold bool, once string) error {
+	ch := new(change)
+	ch.spend(once, nil)
+	switch {
+	case !hold:
+		ch.delete(holdKey)
+	case l.Level() < level.Three:
+		return invalid("an older janitor would ignore the hold; run `forkyard raise-level` first")
+	default:
+		ch.put(holdKey, nil)
+	}
+	_, err := l.apply(ctx, ch)
+	return err
+}

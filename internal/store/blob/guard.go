@@ -1,0 +1,108 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// ErrOtherStore is a Guard's word that a write has gone to another store than it was meant for.
+var ErrOtherStore = errors.New("this is not the store that the cluster last used")
+
+// A Guard is shown the endpoint that has just taken a write. If it fails, that write does not count.
+type Guard func(context.Context, View) error
+
+// A View is what one endpoint has.
+type View interface {
+	// Has is false if it cannot tell.
+	Has(ctx context.Context, name string) bool
+	Names(ctx context.Context, prefix string) ([]string, error)
+}
+
+// guardRest is less than any store takes to restart. It keeps a fleet's looks below a cloud's limit for one object.
+const guardRest = 200 * time.Millisecond
+
+type guarding struct {
+	// under starts the names that are guarded, and prefix all of the cluster's.
+	under, prefix string
+	guard         Guard
+	// passed has when each endpoint last did.
+	passed sync.Map
+}
+
+// Guarded is Prefixed, but asks guard about each Put under that prefix.
+func Guarded(s Store, clusterID, under string, guard Guard) Store {
+	prefix := clusterID + "/"
+	return prefixed{store: s, prefix: prefix, guarding: &guarding{under: under, prefix: prefix, guard: guard}}
+}
+
+type guardKey struct{}
+
+func (g *guarding) put(ctx context.Context, store Store, name string, data []byte) error {
+	if _, ok := store.(*s3Store); ok {
+		return store.Put(context.WithValue(ctx, guardKey{}, g), name, data)
+	}
+	if err := store.Put(ctx, name, data); err != nil {
+		return err
+	}
+	return g.guard(ctx, wholeView{prefixed{store: store, prefix: g.prefix}})
+}
+
+// passGuard ends a try of a Put that c has taken.
+func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
+	g, ok := ctx.Value(guardKey{}).(*guarding)
+	if !ok {
+		return nil
+	}
+	if at, ok := g.passed.Load(c); ok && time.Since(at.(time.Time)) < guardRest {
+		return nil
+	}
+	err := g.guard(ctx, endpointView{s, c, g.prefix})
+	if errors.Is(err, ErrOtherStore) {
+		return refusal{err}
+	} else if err == nil {
+		g.passed.Store(c, time.Now())
+	}
+	return err
+}
+
+// A refusal is an errRejected that has words of its own.
+type refusal struct{ error }
+
+func (r refusal) Unwrap() []error { return []error{r.error, errRejected} }
+
+type wholeView struct{ store Store }
+
+func (v wholeView) Has(ctx context.Context, name string) bool {
+	_, err := v.store.Get(ctx, name, 0, 1)
+	return err == nil
+}
+
+func (v wholeView) Names(ctx context.Context, prefix string) ([]string, error) {
+	return Names(ctx, v.store, prefix)
+}
+
+type endpointView struct {
+	store  *s3Store
+	client *minio.Core
+	prefix string
+}
+
+func (v endpointView) Has(ctx context.Context, name string) bool {
+	_, isObjects, err := v.store.read(ctx, v.client, v.prefix+name, 0, 1)
+	return err == nil && isObjects
+}
+
+func (v endpointView) Names(ctx context.Context, prefix string) (names []string, err error) {
+	for o := range v.client.ListObjectsIter(ctx, v.store.bucket, minio.ListObjectsOptions{Prefix: v.prefix + prefix, Recursive: true}) {
+		if o.Err != nil {
+			return nil, o.Err
+		}
+		names = append(names, strings.TrimPrefix(o.Key, v.prefix))
+	}
+	return names, ctx.Err() // a cancelled listing just stops
+}
