@@ -19,6 +19,8 @@ func (rs *Resources) memoryLimit() memlimit.Limit {
 func (l *launcher) newLimiter(r *run) *memlimit.Limiter {
 	s := l.sandbox
 	r.memory.BeforeStop(func() func() { return s.stalls.Begin(stall.Pause, "its sandbox's memory is being brought back") })
+	r.memory.OnShortage(func() { s.commands.Harm("its host had no descriptors left for its forked processes") })
+	r.processes.SetAdmitter(s.admitLargeCall)
 	return memlimit.New(memlimit.Run{
 		ID: s.id, Sandbox: forLimiter{s, r}, Limit: s.Resources.memoryLimit(),
 		Jail: r.jail, Processes: r.processes, Memory: r.memory, OOM: r.kills, CPUMicros: r.jail.Cgroup().CPUMicros,

@@ -73,6 +73,8 @@ type Config struct {
 	AdmitCapture func(bytes uint64) (done func(), err error)
 	// AdmitTrial, if set, is asked before a trial restore writes up to that much to Dir. leaves says that it is a pause's.
 	AdmitTrial func(bytes uint64, leaves bool) (done func(), ok bool)
+	// WriteFits, if set, says whether a sandbox may begin one large write, beside others of the pledged size that are under way.
+	WriteFits func(s *Sandbox, bytes, pledged uint64) bool
 	// Disk, which has Dir, and Store may be nil. Their owner keeps probing them.
 	Disk  *health.Disk
 	Store *health.Store
@@ -122,6 +124,8 @@ type Runtime struct {
 	copyUpTo atomic.Uint64 // see allowReadAhead
 	// mostMemory is what one sandbox can have when all the others are parked.
 	mostMemory uint64
+	// These are for the system calls that take much memory, and much disk.
+	largeReads, largeWrites callLine
 	// connect is a variable so that tests can fail the step that follows a restore.
 	connect func(*command.Table, *command.Run, map[uint64]*os.File) error
 	stop    context.CancelFunc

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox"
 )
 
 const (
@@ -138,6 +140,28 @@ func (g *Governor) AdmitTrial(bytes uint64, leaves bool) (done func(), ok bool) 
 		return g.disk.largest + g.settings.DiskCritical
 	})
 }
+
+// WriteFits suits sandbox.Config. No hold could stop such a write, and there must be room to pause what it has written.
+func (g *Governor) WriteFits(s *sandbox.Sandbox, bytes, pledged uint64) bool {
+	// What has been written since the last measurement matters only on a disk that might be short.
+	const ample = 64 << 30
+	need := g.diskForWrite(bytes) + pledged
+	if g.disk.unclaimed() < need+ample {
+		g.disk.measure(unknownMemory)
+	}
+	if g.disk.unclaimed() >= need {
+		return true
+	}
+	var others uint64
+	for _, m := range g.list() {
+		if m.Sandbox != s {
+			others += m.local.Load()
+		}
+	}
+	return pledged == 0 && others < g.settings.MinDisplace // moving them would not help
+}
+
+func (g *Governor) diskForWrite(bytes uint64) uint64 { return g.settings.DiskCritical/2 + 2*bytes }
 
 func (d *diskAccount) admitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {
 	for {

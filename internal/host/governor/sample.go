@@ -93,7 +93,12 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	// Hosts that share a machine may have been given more, between them, than it has.
 	sample.Memory.Limit = min(max(l.config.Whole.LeftByOthers(), sample.Memory.Limit/leastLimitShare), sample.Memory.Limit)
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
-	sample.Memory.Private = sandboxes.Private + l.runtime.PagingBytes()
+	// A large read that waits counts as made, so that others are parked for it.
+	toRead, toWrite := l.runtime.AwaitedRoom()
+	sample.Memory.Private = sandboxes.Private + l.runtime.PagingBytes() + toRead
+	if toWrite > 0 {
+		sample.DiskAwaited = l.diskForWrite(toWrite)
+	}
 	sample.Memory.Names = l.config.Sandboxes.Names()
 	sample.Memory.SharedInUse = l.measureShared()
 	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes()

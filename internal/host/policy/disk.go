@@ -116,7 +116,7 @@ func (st *step) hold(s *Sandbox, why Reason, own, total uint64) {
 // the disk all the same, those that have most of it are moved to storage.
 func (st *step) relieveDisk() {
 	now, free := st.sample.Now, st.sample.DiskFree
-	wanted := st.settings.DiskLow
+	wanted := max(st.settings.DiskLow, st.sample.DiskAwaited)
 	for _, r := range st.queue.waiting {
 		wanted = max(wanted, st.diskForOpenFiles(r))
 	}
@@ -165,5 +165,5 @@ func (p *Policy) awaitedDisk() (shortfall uint64) {
 	if slices.ContainsFunc(p.sample.Sandboxes, func(s Sandbox) bool { return s.Held != NoReason && p.history[s.ID].heldAt <= before }) {
 		shortfall = max(shortfall, less(p.settings.DiskCritical, p.sample.DiskFree))
 	}
-	return shortfall
+	return max(shortfall, less(p.sample.DiskAwaited, p.sample.DiskFree))
 }

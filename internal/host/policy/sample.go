@@ -11,7 +11,9 @@ type Sample struct {
 	Memory Memory
 	// DiskFree leaves out what has been written but is not on the disk yet, and what pausing the largest sandbox needs.
 	DiskFree uint64
-	Store    Store
+	// DiskAwaited is the DiskFree for which a large write has been waiting.
+	DiskAwaited uint64
+	Store       Store
 	// DiskUsed is what anybody has of the host's disk, and StoreUsed what the cluster had of the store when that was last short.
 	DiskUsed, StoreUsed uint64
 

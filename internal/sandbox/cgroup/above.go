@@ -27,14 +27,14 @@ func (c *Group) LeftByOthers() uint64 {
 	return left
 }
 
-// pinned is c's private memory. On v1 it leaves the kernel's out, as most of a large group's is names that can be dropped.
+// pinned is c's private memory, less what has been freed lazily. On v1 it leaves the kernel's out, as most of a large group's is names that can be dropped.
 func (c *Group) pinned() uint64 {
 	m, err := c.Memory()
 	switch {
 	case err != nil:
 		return 0
 	case c.v2:
-		return m.Private
+		return less(m.Private, m.freed)
 	}
-	return less(m.Private, m.Kernel)
+	return less(m.Private, m.Kernel+m.freed)
 }

@@ -122,6 +122,8 @@ func (c *Group) SetCPULimit(cores float64) error {
 
 // Memory is what a group and those beneath it hold, in bytes.
 type Memory struct {
+	// freed is the anonymous memory that has had MADV_FREE, which moves it to the lists of files.
+	freed uint64
 	// Total includes page cache, which the kernel drops when it needs room.
 	Total uint64
 	// Private is anonymous, shared-memory and kernel memory.
@@ -159,12 +161,14 @@ func (c *Group) Memory() (Memory, error) {
 		m.Shared = field(stat, "shmem")
 		m.Kernel = less(field(stat, "kernel")+field(stat, "sock"), field(stat, "slab_reclaimable"))
 		droppable = less(field(stat, "file"), field(stat, "shmem")) + field(stat, "slab_reclaimable")
+		m.freed = less(m.Anonymous+m.Shared, field(stat, "active_anon")+field(stat, "inactive_anon")+field(stat, "unevictable"))
 	} else {
 		m.Total = c.number("memory", "memory.usage_in_bytes")
 		m.Anonymous = field(stat, "total_rss")
 		m.Shared = field(stat, "total_shmem")
 		m.Kernel = c.number("memory", "memory.kmem.usage_in_bytes")
 		droppable = less(field(stat, "total_cache"), field(stat, "total_shmem"))
+		m.freed = less(m.Anonymous+m.Shared, field(stat, "total_active_anon")+field(stat, "total_inactive_anon")+field(stat, "total_unevictable"))
 	}
 	m.Private = less(m.Total, droppable)
 	return m, err

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -87,9 +88,6 @@ func (c *capture) scanIndex() error {
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	if c.isRemains() {
-		return refuseIndexed(files)
-	}
 	if c.next.linked = c.last.linked; c.next.linked == nil {
 		c.next.linked = make(map[uint64]*linkedTo)
 		before := c.metadata.Load()
@@ -102,11 +100,13 @@ func (c *capture) scanIndex() error {
 	if err != nil {
 		return err
 	}
-	lower, err := unix.Open(c.lower.Path, unix.O_RDONLY|dirFlags, 0)
-	if err != nil {
-		return err
+	lower := -1
+	if !c.isRemains() {
+		if lower, err = unix.Open(c.lower.Path, unix.O_RDONLY|dirFlags, 0); err != nil {
+			return err
+		}
+		defer closeFD(lower)
 	}
-	defer closeFD(lower)
 
 	c.next.indexed, c.relink = make(map[uint64]*fileState), make(map[pathID][]string)
 	var group sync.WaitGroup
@@ -175,11 +175,19 @@ func (c *capture) scanIndexed(index int, name string, lower int) (uint64, *fileS
 
 // originOf returns the inode number of the lower file that an index entry stands
 // for. The entry's name is struct ovl_fb in hexadecimal: a header, then a file handle.
+// Without a lower layer it goes by the handle's generation, in which lazyfs has put the number if that fits.
 func originOf(name string, lower int) (uint64, error) {
 	const typeAt, headerSize = 4, 21
 	raw, err := hex.DecodeString(name)
 	if err != nil || len(raw) <= headerSize {
 		return 0, errors.New("not a file handle")
+	}
+	if handle := raw[headerSize:]; lower < 0 {
+		const generationAt = 8
+		if len(handle) < generationAt+4 {
+			return 0, errors.New("not a handle of lazyfs")
+		}
+		return uint64(binary.NativeEndian.Uint32(handle[generationAt:])), nil
 	}
 	fd, err := unix.OpenByHandleAt(lower, unix.NewFileHandle(int32(raw[typeAt]), raw[headerSize:]), unix.O_PATH|unix.O_CLOEXEC)
 	if err != nil {

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -46,16 +45,6 @@ func identityOf(layer int) ([]byte, error) {
 		return nil, err
 	}
 	return handle.Bytes(), nil
-}
-
-// refuseIndexed fails for any copy in the index. Only the lazyfs that has gone knew which inherited file that stands for.
-func refuseIndexed(index []child) error {
-	for _, file := range index {
-		if !isTemporary(file) {
-			return errors.New("it had changed an inherited file that has several names")
-		}
-	}
-	return nil
 }
 
 // CaptureRemains is Capture for a disk that started as tree, and whose process has died. It also returns what Used would.

@@ -69,7 +69,7 @@ func newTmpfs() (int, error) {
 // newTemplate returns the zygote's root as a detached mount.
 func newTemplate() (int, error) { return newFilled(unix.MOUNT_ATTR_RDONLY, fillTemplate) }
 
-// newDevices returns one jail's device nodes as a detached mount. They are the host's root's, so all that a program can change is their times.
+// newDevices returns one jail's device nodes as a detached mount. They are the host's root's, until ownDevices.
 func newDevices() (int, error) {
 	return newFilled(0, func(root string) error {
 		var errs []error
@@ -78,6 +78,16 @@ func newDevices() (int, error) {
 		}
 		return errors.Join(errs...)
 	})
+}
+
+// ownDevices comes before any program has run, while init's root is still the stage.
+func (j *Jail) ownDevices() error {
+	for name := range devices.Numbers {
+		if err := os.Lchown(j.proc("root/"+devicesDir+name), j.firstID, j.firstID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newFilled(attributes uint64, fill func(root string) error) (int, error) {

@@ -38,6 +38,10 @@ func policy(key uint64, supervised bool) filter {
 	atAnAddress := func(offset uint32) filter {
 		return choose(arg(offset)+4, allow, has(allow, ^uint32(0x7fff)), has(report, 0x7000))
 	}
+	// Nothing stops a thread within one read or write, so those of 16 MiB or more are admitted first.
+	ifLarge := func(otherwise filter) filter {
+		return choose(arg(2)+4, choose(arg(2), otherwise, has(report, 0xff000000)), has(report, ^uint32(0)))
+	}
 	const (
 		namespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
@@ -57,6 +61,8 @@ func policy(key uint64, supervised bool) filter {
 	// Those that look at arguments come first: the kernel caches the others' verdicts.
 	// x32 calls have other numbers, and match nothing.
 	native := choose(atNumber, fail(unix.ENOSYS),
+		is(ifLarge(allow), unix.SYS_READ, unix.SYS_WRITE),
+		is(ifLarge(atAnAddress(3)), unix.SYS_PREAD64, unix.SYS_PWRITE64),
 		is(choose(arg(2), allow,
 			is(report, unix.MADV_FREE, unix.MADV_WIPEONFORK),
 			is(fail(unix.EINVAL), madvGuardInstall, unix.MADV_MERGEABLE)), unix.SYS_MADVISE),
@@ -64,7 +70,7 @@ func policy(key uint64, supervised bool) filter {
 		is(report, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_SCHED_SETAFFINITY),
 		is(report, unix.SYS_MREMAP),
 		is(atAnAddress(1), unix.SYS_LSEEK),
-		is(atAnAddress(3), unix.SYS_PREAD64, unix.SYS_PWRITE64, unix.SYS_PREADV, unix.SYS_PWRITEV, unix.SYS_PREADV2, unix.SYS_PWRITEV2),
+		is(atAnAddress(3), unix.SYS_PREADV, unix.SYS_PWRITEV, unix.SYS_PREADV2, unix.SYS_PWRITEV2),
 		is(choose(arg(0), allow, is(report, unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE, unix.PTRACE_SETOPTIONS)), unix.SYS_PTRACE),
 		is(choose(arg(1), allow,
 			is(fail(unix.EPERM), unix.TIOCSTI, unix.TIOCSETD, unix.TIOCLINUX),

@@ -3,6 +3,7 @@ package lazyfs
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -42,6 +43,10 @@ func recordKey(e *snapshot.Entry) chunk.Hash {
 
 func (fs *filesystem) fillEntryLocked(out *fuse.EntryOut, n *node, e *snapshot.Entry) {
 	out.NodeId, out.EntryValid, out.AttrValid = n.id, forever, fs.watched[n.id].attrValid()
+	// This goes into the file's handle, and so into overlayfs's index, which a salvage reads when we have gone.
+	if n.ino <= math.MaxUint32 {
+		out.Generation = n.ino
+	}
 	fillAttr(&out.Attr, n, e)
 }
 

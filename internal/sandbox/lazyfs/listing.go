@@ -207,7 +207,11 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 				return out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: mode, Ino: ino})
 			}
 			for _, dot := range dots[skipped:] {
-				if add(dot, unix.S_IFDIR, n.id) == nil {
+				dir := n.dir
+				if dot == ".." && dir.up != nil {
+					dir = dir.up
+				}
+				if add(dot, unix.S_IFDIR, dir.shownIno) == nil {
 					return
 				}
 			}

@@ -80,6 +80,7 @@ type directory struct {
 	parent    uint64
 	up        *directory // nil at the top
 	name      string
+	shownIno  uint64
 	pathBytes int      // at least the length of its path
 	madeUp    *listing // shown in place of its entry's tree
 	owner     *attachment
@@ -150,6 +151,7 @@ func (fs *filesystem) showLocked(owner *attachment, parent uint64, src source, e
 		if n = fs.dirs[dirKey{parent, src}]; n == nil {
 			n = fs.newNodeLocked()
 			n.dir, n.sources = &directory{parent: parent, name: entry.Name, owner: owner, madeUp: src.listing.madeUp[entry.Name]}, []source{src}
+			n.dir.shownIno = shownInode(n, entry)
 			if above := fs.nodes[parent]; above != nil {
 				n.dir.up, n.dir.pathBytes = above.dir, above.dir.pathBytes+1+len(entry.Name)
 			}

@@ -130,7 +130,7 @@ func (s *Space) fork(fd int) {
 	if len(g.spaces) >= g.reapAt {
 		g.reap()
 	}
-	child.inherited = true
+	child.inherited, s.forked = true, true
 	s.seenMu.Lock()
 	for start, state := range s.seen {
 		child.seen[start] = &windowState{present: state.present}

@@ -40,6 +40,7 @@ type Group struct {
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
 	beforeStop      func() (done func())
+	onShortage      func()
 	stop            func(context.Context, func())
 	feeding         atomic.Bool
 	// hadRation is set from the first sweep until the next offload.
@@ -181,6 +182,7 @@ func (g *Group) Attach(fd int) (*Space, error) {
 // newSpace returns a Space even if it fails, as the descriptor of a process that runs must not be closed.
 func (g *Group) newSpace(fd int, uffd userfault) (*Space, error) {
 	s := &Space{group: g, id: g.pager.lastID.Add(1), uffd: uffd, seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
+	g.pager.spaces.Add(1)
 	var err error
 	if keeper := g.pager.cfg.Keeper; keeper != nil {
 		if err = keeper.Retain(s.id, fd); err != nil {

@@ -97,6 +97,9 @@ type Pager struct {
 	evictions atomic.Uint64
 	mappings  atomic.Int64
 	ration    ration
+	// spaces counts the userfaultfds.
+	spaces     atomic.Int64
+	mostSpaces int64
 
 	mu    sync.Mutex
 	bases map[chunk.Hash]*base
@@ -119,7 +122,7 @@ func New(cfg Config) (*Pager, error) {
 		cfg.Room = func() uint64 { return math.MaxInt64 }
 	}
 	loaders := semaphore.NewWeighted(int64(max(2*runtime.NumCPU(), 8)))
-	return &Pager{cfg: cfg, device: device, shared: shared, loaders: loaders, bases: map[chunk.Hash]*base{}}, nil
+	return &Pager{cfg: cfg, device: device, shared: shared, loaders: loaders, mostSpaces: mostSpaces(), bases: map[chunk.Hash]*base{}}, nil
 }
 
 // Close frees the bases. Every Group must have been closed.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -172,6 +173,9 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, paged *page
 			last, area = area, new(state.Area)
 			out.Memory.Areas = append(out.Memory.Areas, last)
 		}
+	}
+	if c.sandbox.level >= level.Three {
+		space.saveTouched()
 	}
 	space.private = slices.DeleteFunc(space.private, func(s stretch) bool { return s.written == nil })
 	return space, nil

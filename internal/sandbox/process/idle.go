@@ -21,7 +21,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 	s.quiet, s.quietSince = nil, time.Now()
 	s.mu.Unlock()
 	clocks, err := s.readOffsets()
-	if err != nil {
+	if err != nil || s.largeCalls.Load() > 0 {
 		return false, 0, err
 	}
 	pids, err := childrenOf(s.init)

@@ -291,6 +291,7 @@ func (l *layout) protect(b *tracee.Batch) {
 			b.Call(unix.SYS_MPROTECT, a.Start, a.End-a.Start, a.Protection)
 		}
 		a.setFlags(b)
+		a.touchAgain(b)
 	}
 }
 

@@ -30,6 +30,7 @@ import (
 //
 // arch_prctl(ARCH_SET_FS) tells it that a program is starting, and is to have its stubs (starting.go).
 // It notes the options that a debugger sets, for captures. It also answers the calls that report the size of the machine; see Machine.
+// Large reads and writes wait for room (large_calls.go).
 //
 // All sandboxes share the listener, so a receiver does no work whose size one of them chooses.
 //
@@ -77,6 +78,10 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering turn) {
 			continue
 		}
 		s := found.(*Sandbox)
+		if n.isLargeCall() {
+			serving.Go(func() { s.attend(n, func() { s.answerLargeCall(n) }) })
+			continue
+		}
 		if !s.mayNeedStubs(n) {
 			s.dispatch(n, serving, answering)
 			continue

@@ -108,10 +108,14 @@ type Sandbox struct {
 	memory    *pager.Group
 	absent    atomic.Uint64 // see AbsentBytes
 	unshared  atomic.Uint64 // see UnsharedBytes
+	repeated  atomic.Uint64 // see memoryCount.total
 	// ownCalls is set while the threads that run are making calls for us, which may copy files up.
 	ownCalls atomic.Bool
 	freezer  atomic.Pointer[Freezer]
 	machine  atomic.Pointer[Machine]
+	admitter atomic.Pointer[Admitter]
+	// largeCalls counts the threads that wait for it, or that it has let go on.
+	largeCalls atomic.Int32
 	// calledOff has the threads whose copy-up has given way to a stop, until they have stopped.
 	calledOff sync.Map
 	filling   sync.Map   // the threads whose files are being filled, or just were

@@ -92,8 +92,9 @@ func (c *Capture) translateIDs(name string, value []byte) {
 }
 
 // setAttributes works through a path, so that the slot may be an O_PATH.
-func (r *Restorer) setAttributes(slot int, a *Attributes) {
-	path := slotPath(slot)
+func (r *Restorer) setAttributes(slot int, a *Attributes) { r.setAttributesAt(slotPath(slot), a) }
+
+func (r *Restorer) setAttributesAt(path string, a *Attributes) {
 	atime, mtime := unix.NsecToTimespec(a.GetAtimeNs()), unix.NsecToTimespec(a.GetMtimeNs())
 	r.call(unix.SYS_CHOWN, path, a.GetUid(), a.GetGid())
 	for _, x := range a.GetExtended() {

@@ -70,7 +70,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Output has been stopped: by ^S, or by tcflow, which ^Q does not undo.
@@ -120,7 +120,7 @@ func (x Terminal_Flow) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Terminal_Flow.Descriptor instead.
 func (Terminal_Flow) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type UnixSocket_Phase int32
@@ -172,7 +172,7 @@ func (x UnixSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UnixSocket_Phase.Descriptor instead.
 func (UnixSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type TCPSocket_Phase int32
@@ -233,7 +233,7 @@ func (x TCPSocket_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TCPSocket_Phase.Descriptor instead.
 func (TCPSocket_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // State is every descriptor and shared object of a sandbox. Messages refer to
@@ -258,9 +258,11 @@ type State struct {
 	// The mode of /dev/pts, unless it is as a new sandbox has it.
 	TerminalsMode *uint32 `protobuf:"varint,75,opt,name=terminals_mode,json=terminalsMode,proto3,oneof" json:"terminals_mode,omitempty"`
 	// The links in /dev that a new jail makes, and that programs have removed.
-	RemovedLinks  []string `protobuf:"bytes,76,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedLinks []string `protobuf:"bytes,76,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`
+	// From level 3: the devices whose mode, owner or ACL has been changed.
+	ChangedDevices []*ChangedDevice `protobuf:"bytes,240,rep,name=changed_devices,json=changedDevices,proto3" json:"changed_devices,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -398,6 +400,65 @@ func (x *State) GetRemovedLinks() []string {
 	return nil
 }
 
+func (x *State) GetChangedDevices() []*ChangedDevice {
+	if x != nil {
+		return x.ChangedDevices
+	}
+	return nil
+}
+
+type ChangedDevice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Attributes    *Attributes            `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangedDevice) Reset() {
+	*x = ChangedDevice{}
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangedDevice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangedDevice) ProtoMessage() {}
+
+func (x *ChangedDevice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangedDevice.ProtoReflect.Descriptor instead.
+func (*ChangedDevice) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChangedDevice) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangedDevice) GetAttributes() *Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
 // Table is one process's descriptors, in ascending order.
 type Table struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +473,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +485,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +498,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Table) GetPid() int32 {
@@ -479,7 +540,7 @@ type Descriptor struct {
 
 func (x *Descriptor) Reset() {
 	*x = Descriptor{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +552,7 @@ func (x *Descriptor) String() string {
 func (*Descriptor) ProtoMessage() {}
 
 func (x *Descriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +565,7 @@ func (x *Descriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Descriptor.ProtoReflect.Descriptor instead.
 func (*Descriptor) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Descriptor) GetNumber() int32 {
@@ -545,7 +606,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +618,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +631,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -633,7 +694,7 @@ type HostEnd struct {
 
 func (x *HostEnd) Reset() {
 	*x = HostEnd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +706,7 @@ func (x *HostEnd) String() string {
 func (*HostEnd) ProtoMessage() {}
 
 func (x *HostEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +719,7 @@ func (x *HostEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEnd.ProtoReflect.Descriptor instead.
 func (*HostEnd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HostEnd) GetId() uint64 {
@@ -721,7 +782,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +794,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +807,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *File) GetFlags() uint32 {
@@ -1107,7 +1168,7 @@ type SignalOwner struct {
 
 func (x *SignalOwner) Reset() {
 	*x = SignalOwner{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1180,7 @@ func (x *SignalOwner) String() string {
 func (*SignalOwner) ProtoMessage() {}
 
 func (x *SignalOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1193,7 @@ func (x *SignalOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalOwner.ProtoReflect.Descriptor instead.
 func (*SignalOwner) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignalOwner) GetType() int32 {
@@ -1187,7 +1248,7 @@ type Path struct {
 
 func (x *Path) Reset() {
 	*x = Path{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1260,7 @@ func (x *Path) String() string {
 func (*Path) ProtoMessage() {}
 
 func (x *Path) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1273,7 @@ func (x *Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Path.ProtoReflect.Descriptor instead.
 func (*Path) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Path) GetName() []byte {
@@ -1264,7 +1325,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[8]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1337,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[8]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1350,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attributes) GetMode() uint32 {
@@ -1345,7 +1406,7 @@ type ExtendedAttribute struct {
 
 func (x *ExtendedAttribute) Reset() {
 	*x = ExtendedAttribute{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1418,7 @@ func (x *ExtendedAttribute) String() string {
 func (*ExtendedAttribute) ProtoMessage() {}
 
 func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[9]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1431,7 @@ func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendedAttribute.ProtoReflect.Descriptor instead.
 func (*ExtendedAttribute) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtendedAttribute) GetName() []byte {
@@ -1409,7 +1470,7 @@ type Ghost struct {
 
 func (x *Ghost) Reset() {
 	*x = Ghost{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1482,7 @@ func (x *Ghost) String() string {
 func (*Ghost) ProtoMessage() {}
 
 func (x *Ghost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[10]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1495,7 @@ func (x *Ghost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ghost.ProtoReflect.Descriptor instead.
 func (*Ghost) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ghost) GetAttributes() *Attributes {
@@ -1518,7 +1579,7 @@ type MemoryFile struct {
 
 func (x *MemoryFile) Reset() {
 	*x = MemoryFile{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1591,7 @@ func (x *MemoryFile) String() string {
 func (*MemoryFile) ProtoMessage() {}
 
 func (x *MemoryFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[11]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1604,7 @@ func (x *MemoryFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryFile.ProtoReflect.Descriptor instead.
 func (*MemoryFile) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MemoryFile) GetNames() [][]byte {
@@ -1577,7 +1638,7 @@ type Pipe struct {
 
 func (x *Pipe) Reset() {
 	*x = Pipe{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1650,7 @@ func (x *Pipe) String() string {
 func (*Pipe) ProtoMessage() {}
 
 func (x *Pipe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[12]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1663,7 @@ func (x *Pipe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipe.ProtoReflect.Descriptor instead.
 func (*Pipe) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pipe) GetFifo() []byte {
@@ -1684,7 +1745,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1757,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[13]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1770,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Terminal) GetIndex() uint32 {
@@ -1849,7 +1910,7 @@ type TerminalEnd struct {
 
 func (x *TerminalEnd) Reset() {
 	*x = TerminalEnd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1922,7 @@ func (x *TerminalEnd) String() string {
 func (*TerminalEnd) ProtoMessage() {}
 
 func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[14]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1935,7 @@ func (x *TerminalEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminalEnd.ProtoReflect.Descriptor instead.
 func (*TerminalEnd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TerminalEnd) GetTerminal() uint32 {
@@ -1908,7 +1969,7 @@ type Eventfd struct {
 
 func (x *Eventfd) Reset() {
 	*x = Eventfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1981,7 @@ func (x *Eventfd) String() string {
 func (*Eventfd) ProtoMessage() {}
 
 func (x *Eventfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[15]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1994,7 @@ func (x *Eventfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eventfd.ProtoReflect.Descriptor instead.
 func (*Eventfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Eventfd) GetCount() uint64 {
@@ -1959,7 +2020,7 @@ type Epoll struct {
 
 func (x *Epoll) Reset() {
 	*x = Epoll{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2032,7 @@ func (x *Epoll) String() string {
 func (*Epoll) ProtoMessage() {}
 
 func (x *Epoll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[16]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2045,7 @@ func (x *Epoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll.ProtoReflect.Descriptor instead.
 func (*Epoll) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Epoll) GetWatches() []*Epoll_Watch {
@@ -2007,7 +2068,7 @@ type Timerfd struct {
 
 func (x *Timerfd) Reset() {
 	*x = Timerfd{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2080,7 @@ func (x *Timerfd) String() string {
 func (*Timerfd) ProtoMessage() {}
 
 func (x *Timerfd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[17]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2093,7 @@ func (x *Timerfd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timerfd.ProtoReflect.Descriptor instead.
 func (*Timerfd) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Timerfd) GetClock() int32 {
@@ -2080,7 +2141,7 @@ type Inotify struct {
 
 func (x *Inotify) Reset() {
 	*x = Inotify{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2153,7 @@ func (x *Inotify) String() string {
 func (*Inotify) ProtoMessage() {}
 
 func (x *Inotify) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[18]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2166,7 @@ func (x *Inotify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify.ProtoReflect.Descriptor instead.
 func (*Inotify) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Inotify) GetWatches() []*Inotify_Watch {
@@ -2133,7 +2194,7 @@ type Option struct {
 
 func (x *Option) Reset() {
 	*x = Option{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2206,7 @@ func (x *Option) String() string {
 func (*Option) ProtoMessage() {}
 
 func (x *Option) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[19]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2219,7 @@ func (x *Option) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Option.ProtoReflect.Descriptor instead.
 func (*Option) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Option) GetLevel() int32 {
@@ -2194,7 +2255,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2267,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[20]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2280,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Credentials) GetPid() int32 {
@@ -2268,7 +2329,7 @@ type Packet struct {
 
 func (x *Packet) Reset() {
 	*x = Packet{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2341,7 @@ func (x *Packet) String() string {
 func (*Packet) ProtoMessage() {}
 
 func (x *Packet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[21]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2354,7 @@ func (x *Packet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Packet.ProtoReflect.Descriptor instead.
 func (*Packet) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Packet) GetData() []byte {
@@ -2382,7 +2443,7 @@ type UnixSocket struct {
 
 func (x *UnixSocket) Reset() {
 	*x = UnixSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2455,7 @@ func (x *UnixSocket) String() string {
 func (*UnixSocket) ProtoMessage() {}
 
 func (x *UnixSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[22]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2468,7 @@ func (x *UnixSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnixSocket.ProtoReflect.Descriptor instead.
 func (*UnixSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnixSocket) GetType() int32 {
@@ -2564,7 +2625,7 @@ type TCPSocket struct {
 
 func (x *TCPSocket) Reset() {
 	*x = TCPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2637,7 @@ func (x *TCPSocket) String() string {
 func (*TCPSocket) ProtoMessage() {}
 
 func (x *TCPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[23]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2650,7 @@ func (x *TCPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket.ProtoReflect.Descriptor instead.
 func (*TCPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TCPSocket) GetFamily() int32 {
@@ -2722,7 +2783,7 @@ type UDPSocket struct {
 
 func (x *UDPSocket) Reset() {
 	*x = UDPSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2795,7 @@ func (x *UDPSocket) String() string {
 func (*UDPSocket) ProtoMessage() {}
 
 func (x *UDPSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[24]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2808,7 @@ func (x *UDPSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UDPSocket.ProtoReflect.Descriptor instead.
 func (*UDPSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UDPSocket) GetFamily() int32 {
@@ -2820,7 +2881,7 @@ type NetlinkSocket struct {
 
 func (x *NetlinkSocket) Reset() {
 	*x = NetlinkSocket{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2893,7 @@ func (x *NetlinkSocket) String() string {
 func (*NetlinkSocket) ProtoMessage() {}
 
 func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[25]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2906,7 @@ func (x *NetlinkSocket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NetlinkSocket) GetType() int32 {
@@ -2904,7 +2965,7 @@ type IPCObject struct {
 
 func (x *IPCObject) Reset() {
 	*x = IPCObject{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +2977,7 @@ func (x *IPCObject) String() string {
 func (*IPCObject) ProtoMessage() {}
 
 func (x *IPCObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[26]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +2990,7 @@ func (x *IPCObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IPCObject.ProtoReflect.Descriptor instead.
 func (*IPCObject) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IPCObject) GetId() int32 {
@@ -2979,7 +3040,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3052,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[27]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3065,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Segment) GetObject() *IPCObject {
@@ -3047,7 +3108,7 @@ type Semaphores struct {
 
 func (x *Semaphores) Reset() {
 	*x = Semaphores{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3120,7 @@ func (x *Semaphores) String() string {
 func (*Semaphores) ProtoMessage() {}
 
 func (x *Semaphores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[28]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3133,7 @@ func (x *Semaphores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores.ProtoReflect.Descriptor instead.
 func (*Semaphores) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Semaphores) GetObject() *IPCObject {
@@ -3114,7 +3175,7 @@ type MessageQueue struct {
 
 func (x *MessageQueue) Reset() {
 	*x = MessageQueue{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3187,7 @@ func (x *MessageQueue) String() string {
 func (*MessageQueue) ProtoMessage() {}
 
 func (x *MessageQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[29]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3200,7 @@ func (x *MessageQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageQueue.ProtoReflect.Descriptor instead.
 func (*MessageQueue) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MessageQueue) GetObject() *IPCObject {
@@ -3175,7 +3236,7 @@ type Epoll_Watch struct {
 
 func (x *Epoll_Watch) Reset() {
 	*x = Epoll_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3248,7 @@ func (x *Epoll_Watch) String() string {
 func (*Epoll_Watch) ProtoMessage() {}
 
 func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[30]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3261,7 @@ func (x *Epoll_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoll_Watch.ProtoReflect.Descriptor instead.
 func (*Epoll_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Epoll_Watch) GetFile() uint32 {
@@ -3243,7 +3304,7 @@ type Inotify_Watch struct {
 
 func (x *Inotify_Watch) Reset() {
 	*x = Inotify_Watch{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3316,7 @@ func (x *Inotify_Watch) String() string {
 func (*Inotify_Watch) ProtoMessage() {}
 
 func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[31]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3329,7 @@ func (x *Inotify_Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Watch.ProtoReflect.Descriptor instead.
 func (*Inotify_Watch) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Inotify_Watch) GetNumber() int32 {
@@ -3311,7 +3372,7 @@ type Inotify_Event struct {
 
 func (x *Inotify_Event) Reset() {
 	*x = Inotify_Event{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3384,7 @@ func (x *Inotify_Event) String() string {
 func (*Inotify_Event) ProtoMessage() {}
 
 func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[32]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3397,7 @@ func (x *Inotify_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inotify_Event.ProtoReflect.Descriptor instead.
 func (*Inotify_Event) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{18, 1}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Inotify_Event) GetWatch() int32 {
@@ -3383,7 +3444,7 @@ type TCPSocket_Pending struct {
 
 func (x *TCPSocket_Pending) Reset() {
 	*x = TCPSocket_Pending{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3456,7 @@ func (x *TCPSocket_Pending) String() string {
 func (*TCPSocket_Pending) ProtoMessage() {}
 
 func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[33]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3469,7 @@ func (x *TCPSocket_Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TCPSocket_Pending.ProtoReflect.Descriptor instead.
 func (*TCPSocket_Pending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *TCPSocket_Pending) GetClient() uint32 {
@@ -3477,7 +3538,7 @@ type NetlinkSocket_Reply struct {
 
 func (x *NetlinkSocket_Reply) Reset() {
 	*x = NetlinkSocket_Reply{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3550,7 @@ func (x *NetlinkSocket_Reply) String() string {
 func (*NetlinkSocket_Reply) ProtoMessage() {}
 
 func (x *NetlinkSocket_Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[34]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3563,7 @@ func (x *NetlinkSocket_Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetlinkSocket_Reply.ProtoReflect.Descriptor instead.
 func (*NetlinkSocket_Reply) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *NetlinkSocket_Reply) GetRequest() []byte {
@@ -3524,7 +3585,7 @@ type Semaphores_Adjustment struct {
 
 func (x *Semaphores_Adjustment) Reset() {
 	*x = Semaphores_Adjustment{}
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[35]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3597,7 @@ func (x *Semaphores_Adjustment) String() string {
 func (*Semaphores_Adjustment) ProtoMessage() {}
 
 func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[35]
+	mi := &file_internal_sandbox_process_fds_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3610,7 @@ func (x *Semaphores_Adjustment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Semaphores_Adjustment.ProtoReflect.Descriptor instead.
 func (*Semaphores_Adjustment) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_sandbox_process_fds_state_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Semaphores_Adjustment) GetPid() int32 {
@@ -3577,7 +3638,7 @@ var File_internal_sandbox_process_fds_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xe9\x05\n" +
+	"(internal/sandbox/process/fds/state.proto\x12\fforkyard.fds\"\xb0\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.forkyard.fds.FileR\x05files\x12+\n" +
@@ -3596,8 +3657,14 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\azombies\x18\x16 \x03(\x05R\azombies\x12C\n" +
 	"\x10memory_directory\x18+ \x01(\v2\x18.forkyard.fds.AttributesR\x0fmemoryDirectory\x12*\n" +
 	"\x0eterminals_mode\x18K \x01(\rH\x00R\rterminalsMode\x88\x01\x01\x12#\n" +
-	"\rremoved_links\x18L \x03(\tR\fremovedLinksB\x11\n" +
-	"\x0f_terminals_mode\"\x9b\x01\n" +
+	"\rremoved_links\x18L \x03(\tR\fremovedLinks\x12E\n" +
+	"\x0fchanged_devices\x18\xf0\x01 \x03(\v2\x1b.forkyard.fds.ChangedDeviceR\x0echangedDevicesB\x11\n" +
+	"\x0f_terminals_mode\"]\n" +
+	"\rChangedDevice\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
+	"attributes\"\x9b\x01\n" +
 	"\x05Table\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\x05R\x03pid\x12:\n" +
 	"\vdescriptors\x18\x02 \x03(\v2\x18.forkyard.fds.DescriptorR\vdescriptors\x12(\n" +
@@ -3921,110 +3988,113 @@ func file_internal_sandbox_process_fds_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_sandbox_process_fds_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_sandbox_process_fds_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_sandbox_process_fds_state_proto_goTypes = []any{
 	(Lock_Kind)(0),                // 0: forkyard.fds.Lock.Kind
 	(Terminal_Flow)(0),            // 1: forkyard.fds.Terminal.Flow
 	(UnixSocket_Phase)(0),         // 2: forkyard.fds.UnixSocket.Phase
 	(TCPSocket_Phase)(0),          // 3: forkyard.fds.TCPSocket.Phase
 	(*State)(nil),                 // 4: forkyard.fds.State
-	(*Table)(nil),                 // 5: forkyard.fds.Table
-	(*Descriptor)(nil),            // 6: forkyard.fds.Descriptor
-	(*Lock)(nil),                  // 7: forkyard.fds.Lock
-	(*HostEnd)(nil),               // 8: forkyard.fds.HostEnd
-	(*File)(nil),                  // 9: forkyard.fds.File
-	(*SignalOwner)(nil),           // 10: forkyard.fds.SignalOwner
-	(*Path)(nil),                  // 11: forkyard.fds.Path
-	(*Attributes)(nil),            // 12: forkyard.fds.Attributes
-	(*ExtendedAttribute)(nil),     // 13: forkyard.fds.ExtendedAttribute
-	(*Ghost)(nil),                 // 14: forkyard.fds.Ghost
-	(*MemoryFile)(nil),            // 15: forkyard.fds.MemoryFile
-	(*Pipe)(nil),                  // 16: forkyard.fds.Pipe
-	(*Terminal)(nil),              // 17: forkyard.fds.Terminal
-	(*TerminalEnd)(nil),           // 18: forkyard.fds.TerminalEnd
-	(*Eventfd)(nil),               // 19: forkyard.fds.Eventfd
-	(*Epoll)(nil),                 // 20: forkyard.fds.Epoll
-	(*Timerfd)(nil),               // 21: forkyard.fds.Timerfd
-	(*Inotify)(nil),               // 22: forkyard.fds.Inotify
-	(*Option)(nil),                // 23: forkyard.fds.Option
-	(*Credentials)(nil),           // 24: forkyard.fds.Credentials
-	(*Packet)(nil),                // 25: forkyard.fds.Packet
-	(*UnixSocket)(nil),            // 26: forkyard.fds.UnixSocket
-	(*TCPSocket)(nil),             // 27: forkyard.fds.TCPSocket
-	(*UDPSocket)(nil),             // 28: forkyard.fds.UDPSocket
-	(*NetlinkSocket)(nil),         // 29: forkyard.fds.NetlinkSocket
-	(*IPCObject)(nil),             // 30: forkyard.fds.IPCObject
-	(*Segment)(nil),               // 31: forkyard.fds.Segment
-	(*Semaphores)(nil),            // 32: forkyard.fds.Semaphores
-	(*MessageQueue)(nil),          // 33: forkyard.fds.MessageQueue
-	(*Epoll_Watch)(nil),           // 34: forkyard.fds.Epoll.Watch
-	(*Inotify_Watch)(nil),         // 35: forkyard.fds.Inotify.Watch
-	(*Inotify_Event)(nil),         // 36: forkyard.fds.Inotify.Event
-	(*TCPSocket_Pending)(nil),     // 37: forkyard.fds.TCPSocket.Pending
-	(*NetlinkSocket_Reply)(nil),   // 38: forkyard.fds.NetlinkSocket.Reply
-	(*Semaphores_Adjustment)(nil), // 39: forkyard.fds.Semaphores.Adjustment
+	(*ChangedDevice)(nil),         // 5: forkyard.fds.ChangedDevice
+	(*Table)(nil),                 // 6: forkyard.fds.Table
+	(*Descriptor)(nil),            // 7: forkyard.fds.Descriptor
+	(*Lock)(nil),                  // 8: forkyard.fds.Lock
+	(*HostEnd)(nil),               // 9: forkyard.fds.HostEnd
+	(*File)(nil),                  // 10: forkyard.fds.File
+	(*SignalOwner)(nil),           // 11: forkyard.fds.SignalOwner
+	(*Path)(nil),                  // 12: forkyard.fds.Path
+	(*Attributes)(nil),            // 13: forkyard.fds.Attributes
+	(*ExtendedAttribute)(nil),     // 14: forkyard.fds.ExtendedAttribute
+	(*Ghost)(nil),                 // 15: forkyard.fds.Ghost
+	(*MemoryFile)(nil),            // 16: forkyard.fds.MemoryFile
+	(*Pipe)(nil),                  // 17: forkyard.fds.Pipe
+	(*Terminal)(nil),              // 18: forkyard.fds.Terminal
+	(*TerminalEnd)(nil),           // 19: forkyard.fds.TerminalEnd
+	(*Eventfd)(nil),               // 20: forkyard.fds.Eventfd
+	(*Epoll)(nil),                 // 21: forkyard.fds.Epoll
+	(*Timerfd)(nil),               // 22: forkyard.fds.Timerfd
+	(*Inotify)(nil),               // 23: forkyard.fds.Inotify
+	(*Option)(nil),                // 24: forkyard.fds.Option
+	(*Credentials)(nil),           // 25: forkyard.fds.Credentials
+	(*Packet)(nil),                // 26: forkyard.fds.Packet
+	(*UnixSocket)(nil),            // 27: forkyard.fds.UnixSocket
+	(*TCPSocket)(nil),             // 28: forkyard.fds.TCPSocket
+	(*UDPSocket)(nil),             // 29: forkyard.fds.UDPSocket
+	(*NetlinkSocket)(nil),         // 30: forkyard.fds.NetlinkSocket
+	(*IPCObject)(nil),             // 31: forkyard.fds.IPCObject
+	(*Segment)(nil),               // 32: forkyard.fds.Segment
+	(*Semaphores)(nil),            // 33: forkyard.fds.Semaphores
+	(*MessageQueue)(nil),          // 34: forkyard.fds.MessageQueue
+	(*Epoll_Watch)(nil),           // 35: forkyard.fds.Epoll.Watch
+	(*Inotify_Watch)(nil),         // 36: forkyard.fds.Inotify.Watch
+	(*Inotify_Event)(nil),         // 37: forkyard.fds.Inotify.Event
+	(*TCPSocket_Pending)(nil),     // 38: forkyard.fds.TCPSocket.Pending
+	(*NetlinkSocket_Reply)(nil),   // 39: forkyard.fds.NetlinkSocket.Reply
+	(*Semaphores_Adjustment)(nil), // 40: forkyard.fds.Semaphores.Adjustment
 }
 var file_internal_sandbox_process_fds_state_proto_depIdxs = []int32{
-	9,  // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
-	5,  // 1: forkyard.fds.State.tables:type_name -> forkyard.fds.Table
-	8,  // 2: forkyard.fds.State.host_ends:type_name -> forkyard.fds.HostEnd
-	16, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
-	17, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
-	14, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
-	31, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
-	32, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
-	33, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
-	15, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
-	12, // 10: forkyard.fds.State.memory_directory:type_name -> forkyard.fds.Attributes
-	6,  // 11: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
-	7,  // 12: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
-	0,  // 13: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
-	10, // 14: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
-	7,  // 15: forkyard.fds.File.locks:type_name -> forkyard.fds.Lock
-	11, // 16: forkyard.fds.File.path:type_name -> forkyard.fds.Path
-	18, // 17: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
-	19, // 18: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
-	20, // 19: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
-	21, // 20: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
-	22, // 21: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
-	26, // 22: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
-	27, // 23: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
-	28, // 24: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
-	29, // 25: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
-	13, // 26: forkyard.fds.Attributes.extended:type_name -> forkyard.fds.ExtendedAttribute
-	12, // 27: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
-	14, // 28: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
-	12, // 29: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
-	12, // 30: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
-	1,  // 31: forkyard.fds.Terminal.flow:type_name -> forkyard.fds.Terminal.Flow
-	34, // 32: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
-	35, // 33: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
-	36, // 34: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
-	24, // 35: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
-	2,  // 36: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
-	12, // 37: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
-	24, // 38: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
-	25, // 39: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
-	23, // 40: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
-	24, // 41: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
-	26, // 42: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
-	3,  // 43: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
-	37, // 44: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
-	23, // 45: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
-	25, // 46: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
-	23, // 47: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
-	23, // 48: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
-	38, // 49: forkyard.fds.NetlinkSocket.unread:type_name -> forkyard.fds.NetlinkSocket.Reply
-	30, // 50: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
-	30, // 51: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
-	39, // 52: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
-	30, // 53: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
-	23, // 54: forkyard.fds.TCPSocket.Pending.inherited:type_name -> forkyard.fds.Option
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	10, // 0: forkyard.fds.State.files:type_name -> forkyard.fds.File
+	6,  // 1: forkyard.fds.State.tables:type_name -> forkyard.fds.Table
+	9,  // 2: forkyard.fds.State.host_ends:type_name -> forkyard.fds.HostEnd
+	17, // 3: forkyard.fds.State.pipes:type_name -> forkyard.fds.Pipe
+	18, // 4: forkyard.fds.State.terminals:type_name -> forkyard.fds.Terminal
+	15, // 5: forkyard.fds.State.ghosts:type_name -> forkyard.fds.Ghost
+	32, // 6: forkyard.fds.State.segments:type_name -> forkyard.fds.Segment
+	33, // 7: forkyard.fds.State.semaphores:type_name -> forkyard.fds.Semaphores
+	34, // 8: forkyard.fds.State.message_queues:type_name -> forkyard.fds.MessageQueue
+	16, // 9: forkyard.fds.State.memory_files:type_name -> forkyard.fds.MemoryFile
+	13, // 10: forkyard.fds.State.memory_directory:type_name -> forkyard.fds.Attributes
+	5,  // 11: forkyard.fds.State.changed_devices:type_name -> forkyard.fds.ChangedDevice
+	13, // 12: forkyard.fds.ChangedDevice.attributes:type_name -> forkyard.fds.Attributes
+	7,  // 13: forkyard.fds.Table.descriptors:type_name -> forkyard.fds.Descriptor
+	8,  // 14: forkyard.fds.Table.locks:type_name -> forkyard.fds.Lock
+	0,  // 15: forkyard.fds.Lock.kind:type_name -> forkyard.fds.Lock.Kind
+	11, // 16: forkyard.fds.File.owner:type_name -> forkyard.fds.SignalOwner
+	8,  // 17: forkyard.fds.File.locks:type_name -> forkyard.fds.Lock
+	12, // 18: forkyard.fds.File.path:type_name -> forkyard.fds.Path
+	19, // 19: forkyard.fds.File.terminal:type_name -> forkyard.fds.TerminalEnd
+	20, // 20: forkyard.fds.File.eventfd:type_name -> forkyard.fds.Eventfd
+	21, // 21: forkyard.fds.File.epoll:type_name -> forkyard.fds.Epoll
+	22, // 22: forkyard.fds.File.timerfd:type_name -> forkyard.fds.Timerfd
+	23, // 23: forkyard.fds.File.inotify:type_name -> forkyard.fds.Inotify
+	27, // 24: forkyard.fds.File.unix:type_name -> forkyard.fds.UnixSocket
+	28, // 25: forkyard.fds.File.tcp:type_name -> forkyard.fds.TCPSocket
+	29, // 26: forkyard.fds.File.udp:type_name -> forkyard.fds.UDPSocket
+	30, // 27: forkyard.fds.File.netlink:type_name -> forkyard.fds.NetlinkSocket
+	14, // 28: forkyard.fds.Attributes.extended:type_name -> forkyard.fds.ExtendedAttribute
+	13, // 29: forkyard.fds.Ghost.attributes:type_name -> forkyard.fds.Attributes
+	15, // 30: forkyard.fds.MemoryFile.contents:type_name -> forkyard.fds.Ghost
+	13, // 31: forkyard.fds.Pipe.attributes:type_name -> forkyard.fds.Attributes
+	13, // 32: forkyard.fds.Terminal.attributes:type_name -> forkyard.fds.Attributes
+	1,  // 33: forkyard.fds.Terminal.flow:type_name -> forkyard.fds.Terminal.Flow
+	35, // 34: forkyard.fds.Epoll.watches:type_name -> forkyard.fds.Epoll.Watch
+	36, // 35: forkyard.fds.Inotify.watches:type_name -> forkyard.fds.Inotify.Watch
+	37, // 36: forkyard.fds.Inotify.events:type_name -> forkyard.fds.Inotify.Event
+	25, // 37: forkyard.fds.Packet.credentials:type_name -> forkyard.fds.Credentials
+	2,  // 38: forkyard.fds.UnixSocket.phase:type_name -> forkyard.fds.UnixSocket.Phase
+	13, // 39: forkyard.fds.UnixSocket.attributes:type_name -> forkyard.fds.Attributes
+	25, // 40: forkyard.fds.UnixSocket.peer_credentials:type_name -> forkyard.fds.Credentials
+	26, // 41: forkyard.fds.UnixSocket.queue:type_name -> forkyard.fds.Packet
+	24, // 42: forkyard.fds.UnixSocket.options:type_name -> forkyard.fds.Option
+	25, // 43: forkyard.fds.UnixSocket.own_credentials:type_name -> forkyard.fds.Credentials
+	27, // 44: forkyard.fds.UnixSocket.unaccepted:type_name -> forkyard.fds.UnixSocket
+	3,  // 45: forkyard.fds.TCPSocket.phase:type_name -> forkyard.fds.TCPSocket.Phase
+	38, // 46: forkyard.fds.TCPSocket.pending:type_name -> forkyard.fds.TCPSocket.Pending
+	24, // 47: forkyard.fds.TCPSocket.options:type_name -> forkyard.fds.Option
+	26, // 48: forkyard.fds.UDPSocket.queue:type_name -> forkyard.fds.Packet
+	24, // 49: forkyard.fds.UDPSocket.options:type_name -> forkyard.fds.Option
+	24, // 50: forkyard.fds.NetlinkSocket.options:type_name -> forkyard.fds.Option
+	39, // 51: forkyard.fds.NetlinkSocket.unread:type_name -> forkyard.fds.NetlinkSocket.Reply
+	31, // 52: forkyard.fds.Segment.object:type_name -> forkyard.fds.IPCObject
+	31, // 53: forkyard.fds.Semaphores.object:type_name -> forkyard.fds.IPCObject
+	40, // 54: forkyard.fds.Semaphores.adjustments:type_name -> forkyard.fds.Semaphores.Adjustment
+	31, // 55: forkyard.fds.MessageQueue.object:type_name -> forkyard.fds.IPCObject
+	24, // 56: forkyard.fds.TCPSocket.Pending.inherited:type_name -> forkyard.fds.Option
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_fds_state_proto_init() }
@@ -4033,8 +4103,8 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 		return
 	}
 	file_internal_sandbox_process_fds_state_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_sandbox_process_fds_state_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_sandbox_process_fds_state_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_sandbox_process_fds_state_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_sandbox_process_fds_state_proto_msgTypes[6].OneofWrappers = []any{
 		(*File_Path)(nil),
 		(*File_Ghost)(nil),
 		(*File_Pipe)(nil),
@@ -4059,7 +4129,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_fds_state_proto_rawDesc), len(file_internal_sandbox_process_fds_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

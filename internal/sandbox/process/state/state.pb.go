@@ -1239,7 +1239,9 @@ type Area struct {
 	Inherited []uint64 `protobuf:"varint,10,rep,packed,name=inherited,proto3" json:"inherited,omitempty"`
 	Changed   []uint64 `protobuf:"varint,11,rep,packed,name=changed,proto3" json:"changed,omitempty"`
 	// Those of the inherited and changed pages that have a delta.
-	Patched       []uint64 `protobuf:"varint,12,rep,packed,name=patched,proto3" json:"patched,omitempty"`
+	Patched []uint64 `protobuf:"varint,12,rep,packed,name=patched,proto3" json:"patched,omitempty"`
+	// From level 3: pages of shared memory that were in the page tables.
+	Touched       []uint64 `protobuf:"varint,240,rep,packed,name=touched,proto3" json:"touched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1356,13 @@ func (x *Area) GetChanged() []uint64 {
 func (x *Area) GetPatched() []uint64 {
 	if x != nil {
 		return x.Patched
+	}
+	return nil
+}
+
+func (x *Area) GetTouched() []uint64 {
+	if x != nil {
+		return x.Touched
 	}
 	return nil
 }
@@ -1507,7 +1516,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"changed_ns\x18\x03 \x01(\x03R\tchangedNs\x124\n" +
-	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\xac\x02\n" +
+	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\xc7\x02\n" +
 	"\x04Area\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1e\n" +
@@ -1523,7 +1532,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\tinherited\x18\n" +
 	" \x03(\x04R\tinherited\x12\x18\n" +
 	"\achanged\x18\v \x03(\x04R\achanged\x12\x18\n" +
-	"\apatched\x18\f \x03(\x04R\apatchedB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
+	"\apatched\x18\f \x03(\x04R\apatched\x12\x19\n" +
+	"\atouched\x18\xf0\x01 \x03(\x04R\atouchedB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
 
 var (
 	file_internal_sandbox_process_state_state_proto_rawDescOnce sync.Once

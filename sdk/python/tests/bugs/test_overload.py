@@ -30,7 +30,6 @@ def expect_no_loss(siblings, script):
     raise AssertionError("siblings within their limits: no answer")
 
 
-@pytest.mark.bug("LD-4", "siblings within their limits: .*(out of memory|no answer)", sometimes=True)
 def test_siblings_that_each_read_a_large_file_in_one_call_take_turns(cluster):
     with cluster.start().create("base", memory_mb=1024) as box:
         box.exec("yes | head -c 300M >/data; python3 -c pass")
@@ -39,7 +38,6 @@ def test_siblings_that_each_read_a_large_file_in_one_call_take_turns(cluster):
     expect_no_loss(snapshot.fork(16, queue=60), ["python3", "-c", load])
 
 
-@pytest.mark.bug("LD-5", "siblings within their limits: .*SandboxLost", sometimes=True)
 def test_siblings_that_each_write_a_large_file_in_one_call_are_held(cluster):
     cluster.volume("hosts", 4096)
     with cluster.start(memory="3GiB").create("base", memory_mb=1024) as box:
@@ -49,7 +47,6 @@ def test_siblings_that_each_write_a_large_file_in_one_call_are_held(cluster):
     expect_no_loss(snapshot.fork(16, queue=60), write)
 
 
-@pytest.mark.bug("LD-2", "with few descriptors: .*CommandTimeout")
 def test_forked_workers_do_not_use_up_the_daemons_descriptors(cluster):
     yard = cluster.start()
     cluster.add_host(wrapper=["prlimit", "--nofile=1024"])

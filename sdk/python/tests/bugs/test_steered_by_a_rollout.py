@@ -47,10 +47,10 @@ def test_a_chain_of_long_links_is_soon_refused(yard):
     expect("the read", "quick" if time.monotonic() - began < 3 else "slow", "quick")
 
 
-@pytest.mark.bug("FS-8", "the salvage: Invalid")
 def test_files_are_salvaged_after_a_hard_link_was_touched(cluster):
     (box,) = snapshot_after(cluster.start(), "echo >/one; ln /one /two").fork()
-    control(verdict(box.exec, "touch /one"), "")
+    control(verdict(box.exec, "echo new >/one; mv /one /moved"), "")
     os.kill(cluster.part("host0", "daemon"), signal.SIGKILL)
     control(verdict(box.exec, "sleep 60"), "excused")
     expect("the salvage", outcome(box.resume, salvaged=True), "done")
+    expect("FS-8: the other name", verdict(box.exec, "echo $(cat /two; stat -c %h /two)"), "new 2")

@@ -9,7 +9,6 @@ from .rig import control, expect, same_after_a_fork, verdict
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("US-7", "after a fork: all live")
 def test_workers_are_kept_to_the_memory_limit(yard):
     program = """from multiprocessing import Pipe, Process
 def work(pipe):
@@ -22,6 +21,22 @@ midway()
 for ours, _ in pipes: ours.send(1)
 time.sleep(5); print("all live" if all(worker.is_alive() for worker in workers) else "killed")"""
     same_after_a_fork(yard, program, "killed", memory_mb=256)
+
+
+@pytest.mark.parametrize("heap", [0, 30], ids=["by the kernel", "by the host"])
+def test_the_memory_limit_kills_the_process_with_the_shared_memory(yard, heap):
+    """RD-14"""
+    holder = f"""import mmap, os, time
+heap, shared = os.urandom({heap} << 20), mmap.mmap(-1, {190 - heap} << 20)
+for _ in range({190 - heap}): shared.write(os.urandom(1 << 20))
+open("/ready", "w"); time.sleep(600)"""
+    small = "import os, time; held = [(os.urandom(1 << 20), time.sleep(0.01)) for _ in range(80)]; time.sleep(2)"
+    with yard.create("base", memory_mb=256) as box:
+        box.start(["python3", "-c", holder])
+        box.exec("until [ -e /ready ]; do sleep 0.1; done")
+        box.pause()
+        box.resume()
+        expect("the small command", verdict(box.exec, ["python3", "-c", small]), "")
 
 
 @pytest.mark.bug("PS-6", "after a fork: late")
@@ -47,7 +62,6 @@ def test_a_long_snapshot_does_not_use_up_a_timeout(yard):
         expect("beside a snapshot", verdict(command.wait), "", "excused")
 
 
-@pytest.mark.bug("US-6", "chmod: refused")
 def test_a_device_can_be_given_its_mode(yard):
     with yard.create("base") as box:
         expect("chmod", verdict(box.exec, "chmod 666 /dev/null 2>&- || echo refused"), "")
@@ -67,7 +81,6 @@ def test_roots_write_keeps_the_setuid_bit(yard):
         expect("after a write", verdict(box.exec, "echo >>/f; stat -c %a /f"), "4644")
 
 
-@pytest.mark.bug("BT-5", "after a fork: False")
 def test_a_listing_gives_its_own_directory_the_number_that_stat_does(yard):
     program = """os.makedirs("/d/e"); midway()
 libc.opendir.restype, libc.readdir.restype = ctypes.c_void_p, ctypes.POINTER(ctypes.c_ulong)
