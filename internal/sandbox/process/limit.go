@@ -235,6 +235,7 @@ func (r *restorer) countUnshared() error {
 	count.present = present.Load()
 	count.repeated = min(less(count.total(), r.state.CountedBytes), count.paged()-count.held.bytes())
 	r.sandbox.repeated.Store(count.repeated)
+	r.sandbox.absent.Store(count.paged())
 	// That can hide copies that are known to be ours.
 	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.copies.alikeCopies)*pageSize); unshared > noise {
 		r.sandbox.unshared.Store(unshared)
