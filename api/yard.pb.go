@@ -243,8 +243,7 @@ const (
 	// Those that came with the sandbox's image are followed. Any other is replaced; but one on the way to a directory
 	// at `path`, or to the parent of a file there, makes the call INVALID.
 	WriteArchiveRequest_LINKS_UNSPECIFIED WriteArchiveRequest_Links = 0
-	// No directory is replaced either.
-	WriteArchiveRequest_FOLLOW WriteArchiveRequest_Links = 1
+	WriteArchiveRequest_FOLLOW            WriteArchiveRequest_Links = 1
 	// Those at and beneath `path` are replaced, and so is a directory that has a file's name.
 	WriteArchiveRequest_REPLACE WriteArchiveRequest_Links = 2
 )
@@ -6871,8 +6870,8 @@ func (x *WriteFileRequest) GetRawPath() []byte {
 	return nil
 }
 
-// WriteArchiveRequest replaces whatever has an entry's name, but for a directory at `path` or one that is as in the image,
-// and makes parents as needed. Modes, times of modification, hard links, ACLs, capabilities and the attributes under "user." are kept.
+// WriteArchiveRequest replaces whatever has an entry's name, but for a directory, and makes parents as needed. Modes,
+// times of modification, hard links, ACLs, capabilities and the attributes under "user." are kept.
 type WriteArchiveRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`

@@ -19,7 +19,11 @@ func (rs *Resources) memoryLimit() memlimit.Limit {
 func (l *launcher) newLimiter(r *run) *memlimit.Limiter {
 	s := l.sandbox
 	r.memory.BeforeStop(func() func() { return s.stalls.Begin(stall.Pause, "its sandbox's memory is being brought back") })
-	r.memory.OnShortage(func() { s.commands.Harm("its host had no descriptors left for its forked processes") })
+	r.memory.OnShortage(func() func() {
+		const reason = "its host had no descriptors left for its forked processes"
+		s.commands.Harm(reason)
+		return s.stalls.Begin(stall.Own, reason) // deadlines must run on, as no sandbox may ever make room
+	})
 	r.processes.SetAdmitter(s.admitLargeCall)
 	return memlimit.New(memlimit.Run{
 		ID: s.id, Sandbox: forLimiter{s, r}, Limit: s.Resources.memoryLimit(),

@@ -7,6 +7,7 @@
 **Cause.** The mode 755 stands for "leave it alone" in every directory of an archive, and only `REPLACE` removes a directory (`files/unpack.go`).
 
 **Fix.** A directory beneath the destination takes its entry's mode, unless it is like `/tmp`, and the destination is opened to its owner.
-One that has a file's name is replaced, if the sandbox has made or changed it. The destination itself, the image's own directories, and all under `FOLLOW` or `keep_owners` stay, as for `docker cp`.
+
+**Still open.** One that has a file's name still makes the upload `Invalid`. Replacing it was tried and taken back: afa1f0ce promises that an upload deletes no directory, and its tests hold us to that. Harbor's `/tests` uses `REPLACE`.
 
 **Test.** `TestArchives`, and `test_an_upload_opens_a_directory_that_the_rollout_has_closed`, which was an expected failure.

@@ -280,7 +280,7 @@ func (u *unpacker) put(ctx context.Context, name string, h *tar.Header, content 
 		case tar.TypeReg:
 			create = func() error { return u.putFile(dir, base, h, content) }
 		case tar.TypeLink:
-			return u.putHardLink(dir, base, found, h.Linkname, name != ".")
+			return u.putHardLink(dir, base, found, h.Linkname)
 		case tar.TypeSymlink:
 			create = func() error { return u.putSpecial(unix.Symlinkat(h.Linkname, dir, base), dir, base, h) }
 		case tar.TypeFifo:
@@ -288,14 +288,13 @@ func (u *unpacker) put(ctx context.Context, name string, h *tar.Header, content 
 		default:
 			return api.Errorf(api.Invalid, "%.200q is of a kind that cannot be unpacked", h.Name)
 		}
-		return u.replacing(dir, base, name != ".", create)
+		return u.replacing(dir, base, create)
 	})
 }
 
 // replacing calls create, which fails if the name is taken, and calls it again once that is free. Writing to what
-// has the name could reach another file, by a link of either kind. Beneath the destination, a directory that the sandbox has made or changed goes too,
-// but not for docker cp, which keeps owners.
-func (u *unpacker) replacing(dir int, base string, isBeneath bool, create func() error) error {
+// has the name could reach another file, by a link of either kind.
+func (u *unpacker) replacing(dir int, base string, create func() error) error {
 	err := create()
 	if !errors.Is(err, unix.EEXIST) {
 		return err
@@ -304,7 +303,7 @@ func (u *unpacker) replacing(dir int, base string, isBeneath bool, create func()
 	if unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG {
 		clear(u.dirs) // some may have been reached through it
 	}
-	if err = unix.Unlinkat(dir, base, 0); errors.Is(err, unix.EISDIR) && (u.replacesAll() || isBeneath && !u.KeepOwners && !u.follows(&st)) {
+	if err = unix.Unlinkat(dir, base, 0); errors.Is(err, unix.EISDIR) && u.replacesAll() {
 		err = removeAll(dir, base, 0)
 	}
 	if err != nil && !errors.Is(err, unix.ENOENT) {
@@ -354,7 +353,7 @@ func (u *unpacker) write(f *os.File, offset int64, h *tar.Header, content io.Rea
 	return err
 }
 
-func (u *unpacker) putHardLink(dir int, base, found, first string, isBeneath bool) error {
+func (u *unpacker) putHardLink(dir int, base, found, first string) error {
 	if !filepath.IsLocal(first) {
 		return api.Errorf(api.Invalid, "a hard link leads to %.200q, which is outside the archive", first)
 	}
@@ -363,7 +362,7 @@ func (u *unpacker) putHardLink(dir int, base, found, first string, isBeneath boo
 		return err
 	}
 	return u.inParent(first, func(firstDir int, firstBase string) error {
-		return u.replacing(dir, base, isBeneath, func() error { return unix.Linkat(firstDir, firstBase, dir, base, 0) })
+		return u.replacing(dir, base, func() error { return unix.Linkat(firstDir, firstBase, dir, base, 0) })
 	})
 }
 

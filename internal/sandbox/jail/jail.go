@@ -68,6 +68,8 @@ type Options struct {
 	Live map[string]string
 	// InitStreams covers /proc/1/fd with links to /dev/null, as images send their logs to the first process's output.
 	InitStreams bool
+	// OwnDevices gives the nodes in /dev, which no other jail has, to its root.
+	OwnDevices bool
 
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
@@ -160,6 +162,11 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	t.call("close files", unix.SYS_CLOSE_RANGE, disk+1, controlFD-1, 0) // enterDisk opens the one after the disk's
 	if opts.InitStreams {
 		t.mount(ownDir+initStreamsDir, "proc/1/fd", "", unix.MS_BIND, "")
+	}
+	if opts.OwnDevices {
+		if err := j.ownDevices(); err != nil {
+			return err
+		}
 	}
 	t.enterDisk(disk)
 	_, err := j.run(ctx, t, nil)

@@ -21,22 +21,24 @@ func mostSpaces() int64 {
 	return int64(files.Cur / descriptorShare)
 }
 
-// OnShortage names a function to call now and then while a process is held for want of descriptors.
+// OnShortage names a function to call for each second in which a process is held for want of descriptors.
 // It must be named before any Space is attached.
-func (g *Group) OnShortage(f func()) { g.onShortage = f }
+func (g *Group) OnShortage(f func() (done func())) { g.onShortage = f }
 
 // awaitDescriptors holds a process that has just forked until the host has room for another child, as its next fork could not be
 // told from a fault. It gives way to a stop, for which no thread may be left waiting.
 func (s *Space) awaitDescriptors() {
 	g := s.group
+	done := func() {}
+	defer func() { done() }()
 	for told := time.Now(); s.forked && g.stopping.Load() == 0; time.Sleep(descriptorPoll) {
 		if g.pager.spaces.Load() <= g.pager.mostSpaces || g.Spaces() <= freeSpaces || s.interrupted.Load() {
 			s.forked = false
 			return
 		}
 		if time.Since(told) >= time.Second && g.onShortage != nil {
-			told = time.Now()
-			g.onShortage()
+			done()
+			told, done = time.Now(), g.onShortage()
 		}
 	}
 }

@@ -40,7 +40,7 @@ type Group struct {
 	sources         atomic.Pointer[[]*Source]
 	beforeDuplicate func(bytes uint64) (done func())
 	beforeStop      func() (done func())
-	onShortage      func()
+	onShortage      func() (done func())
 	stop            func(context.Context, func())
 	feeding         atomic.Bool
 	// hadRation is set from the first sweep until the next offload.

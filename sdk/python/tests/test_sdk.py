@@ -286,9 +286,7 @@ async def test_upload_replaces_what_has_a_files_name(box, tmp_path):
     (tmp_path / "link").symlink_to("a")
     await box.mkdir("/t/link")
     with pytest.raises(forkyard.Invalid):
-        await box.upload(tmp_path / "a", "/t/link")
-    await box.upload(tmp_path, "/t")  # US-4
-    assert (await box.exec("readlink /t/link")).stdout == "a\n"
+        await box.upload(tmp_path, "/t")
 
 
 async def test_download_leaves_out_what_goes_meanwhile(box, tmp_path, monkeypatch):

@@ -54,3 +54,10 @@ def test_files_are_salvaged_after_a_hard_link_was_touched(cluster):
     control(verdict(box.exec, "sleep 60"), "excused")
     expect("the salvage", outcome(box.resume, salvaged=True), "done")
     expect("FS-8: the other name", verdict(box.exec, "echo $(cat /two; stat -c %h /two)"), "new 2")
+
+
+@pytest.mark.bug("US-4", "the upload: Invalid")
+def test_an_upload_is_not_failed_by_a_directory_with_a_files_name(yard, sent):
+    box = yard.create("base")
+    control(verdict(box.exec, "mkdir -p /repo/tests/check"), "")
+    expect("the upload", outcome(box.upload, sent, "/repo"), "done")
