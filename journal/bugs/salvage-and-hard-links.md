@@ -1,11 +1,12 @@
 # A change to an inherited file with two names makes a salvage fail
 
-**Ids.** FS-8. Open. **Found by** the independent check of afa1f0ce.
+**Ids.** FS-8. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** After `git add` in a local clone and a crash, `resume(salvaged=True)` is `Invalid`.
 
 **Cause.** `refuseIndexed` (`disk/remains.go`) gives up the whole disk for any entry of overlayfs's index, even a change of times.
 
-**Why it stays.** No fix has been tried.
+**Fix.** lazyfs puts a file's number in its handle's generation, and overlayfs names the entry after the handle. A salvage reads it there.
+It still refuses an entry whose number is over 32 bits, or that an older build has left.
 
-**Test.** Expected to fail, in `make known`: `test_files_are_salvaged_after_a_hard_link_was_touched` in `sdk/python/tests/bugs/test_steered_by_a_rollout.py`.
+**Test.** `test_files_are_salvaged_after_a_hard_link_was_touched`, which was an expected failure.

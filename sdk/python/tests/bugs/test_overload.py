@@ -30,11 +30,22 @@ def expect_no_loss(siblings, script):
     raise AssertionError("siblings within their limits: no answer")
 
 
-def test_siblings_that_each_read_a_large_file_in_one_call_take_turns(cluster):
+@pytest.mark.parametrize(
+    "read",
+    [
+        "data = file.read()",
+        pytest.param(
+            "os.readv(file.fileno(), [data := mmap.mmap(-1, 300 << 20, mmap.MAP_PRIVATE)])",
+            marks=pytest.mark.bug("LD-4", "siblings within their limits: .*(out of memory|no answer)", sometimes=True),
+        ),
+    ],
+    ids=["read", "readv"],
+)
+def test_siblings_that_each_read_a_large_file_in_one_call_take_turns(cluster, read):
     with cluster.start().create("base", memory_mb=1024) as box:
         box.exec("yes | head -c 300M >/data; python3 -c pass")
         snapshot = box.snapshot()
-    load = "import time; data = open('/data', 'rb').read(); time.sleep(2)"
+    load = f"import mmap, os, time; file = open('/data', 'rb'); {read}; time.sleep(2)"
     expect_no_loss(snapshot.fork(16, queue=60), ["python3", "-c", load])
 
 
