@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"os"
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
@@ -22,10 +23,26 @@ print(*(log.recv(999).split()[-1].decode() for _ in range(2)))`
 	b = b.replaceByChild(y)
 	b.must(&api.ExecRequest{Script: "logger after", User: "nobody"})
 	equal(t, b.attach("k").out(), "before after\n")
-	equal(t, b.sh("echo $(ls /dev); ! (rm /dev/null || chmod 0 /dev/zero || mv /dev /gone) 2>/dev/null && stat -c %F /dev/null"),
+	equal(t, b.sh("echo $(ls /dev); ! (rm /dev/null || mv /dev /gone) 2>/dev/null && stat -c %F /dev/null"),
 		"fd full log net null ptmx pts random shm stderr stdin stdout tty urandom zero\ncharacter special file\n")
 	b.sh("touch /dev/null") // US-6
 	equal(t, y.create(t, nil).sh("[ ! -e /dev/log ] && [ ! -e /dev/net ]"), "")
+}
+
+// US-6
+func TestASandboxsDevicesAreItsOwn(t *testing.T) {
+	const describe = "stat -c '%a %u:%g' /dev/zero /dev/null"
+	hosts, err := os.Stat("/dev/zero")
+	check(t, err)
+	y := newYard(t)
+	b := y.create(t, nil)
+	b.must(&api.ExecRequest{Script: "exec sleep 600 </dev/zero >/dev/null", User: "nobody", Background: true})
+	b.sh("until grep -qsx sleep /proc/*/comm; do sleep 0.02; done; chmod 0 /dev/zero /dev/null; chown 7:8 /dev/zero")
+	equal(t, y.create(t, nil).sh(describe), "666 0:0\n666 0:0\n")
+	after, err := os.Stat("/dev/zero")
+	check(t, err)
+	equal(t, after.Mode(), hosts.Mode())
+	equal(t, b.move(y).sh(describe), "0 7:8\n0 0:0\n")
 }
 
 // glibc before 2.34, as in Ubuntu 20.04 and Debian 11, keeps semaphores and shared memory only on a tmpfs. If /dev/shm

@@ -24,7 +24,6 @@ func (l *launcher) newLimiter(r *run) *memlimit.Limiter {
 		s.commands.Harm(reason)
 		return s.stalls.Begin(stall.Own, reason) // deadlines must run on, as no sandbox may ever make room
 	})
-	r.processes.SetAdmitter(s.admitLargeCall)
 	return memlimit.New(memlimit.Run{
 		ID: s.id, Sandbox: forLimiter{s, r}, Limit: s.Resources.memoryLimit(),
 		Jail: r.jail, Processes: r.processes, Memory: r.memory, OOM: r.kills, CPUMicros: r.jail.Cgroup().CPUMicros,

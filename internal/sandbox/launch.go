@@ -52,7 +52,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	}
 	gauge := newGauge(shown.MemoryBytes)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		ID: s.id, Shown: shown, Live: l.liveFiles(gauge), InitStreams: s.level >= level.Two,
+		ID: s.id, Shown: shown, Live: l.liveFiles(gauge), InitStreams: s.level >= level.Two, OwnDevices: s.level >= level.Three,
 		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: s.commands.HearExits(),
 		MemoryBytes: s.Resources.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
@@ -105,6 +105,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	j.Network().OnFenceReset(func() { s.commands.Harm("its host could not reach etcd, and reset its outside connections") })
 	r.processes.SetLevel(s.level)
 	r.processes.SetFreezer(j)
+	r.processes.SetAdmitter(s.admitLargeCall)
 	r.processes.SetDisk(process.Disk{Tree: s.Disks.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.Disks.main.OpenWritten, Filler: s.Disks.main, Copying: s.watchdog.watchCopy})
 	gauge.watch(r)
 	r.processes.ShowMachine(process.Machine{

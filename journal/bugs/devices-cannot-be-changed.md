@@ -1,11 +1,12 @@
 # `/dev/null` cannot be given a mode
 
-**Ids.** US-6. Open. **Found by** the independent check of afa1f0ce.
+**Ids.** US-6. **Found by** the independent check of afa1f0ce.
 
 **How it shows.** `chmod 666 /dev/null` fails, and so do `cp -p` and `shutil.copy` to it. `touch` failed too.
 
 **Cause.** The nodes belong to the host's root, and were on a read-only mount.
 
-**Why it stays.** The mount is now writable, which cures `touch` (`TestSyslogReachesItsDaemon`); a restore forgets those times. Giving the nodes to the sandbox's root needs their modes and owners saved, and so a new level.
+**Fix.** The mount is writable, and from level 3 the nodes belong to the sandbox's root. They are on a tmpfs of that jail alone, so nothing of the host's changes.
+A capture keeps those whose mode, owner or ACL has changed. It forgets the times of the others.
 
-**Test.** Expected to fail, in `make known`: `test_a_device_can_be_given_its_mode` in `sdk/python/tests/bugs/test_unlike_a_container.py`.
+**Test.** `TestASandboxsDevicesAreItsOwn`, which failed without the fix, and `test_a_device_can_be_given_its_mode`, which was an expected failure.

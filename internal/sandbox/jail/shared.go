@@ -50,3 +50,9 @@ func limitCalls() (setrlimit, prlimit filter) {
 	change := ifNull(3, fail(0), fail(unix.EPERM)) // a filter cannot give back the old limit
 	return choose(arg(0), allow, is(fail(0), unix.RLIMIT_CORE)), choose(arg(1), allow, is(ifNull(2, allow, change), unix.RLIMIT_CORE))
 }
+
+// CoresGoToASocket reports whether the machine gives core files to a program that no limit keeps them from.
+func CoresGoToASocket() bool {
+	pattern, _ := os.ReadFile(corePatternFile) // a kernel without it makes none
+	return len(pattern) > 0 && pattern[0] == '@'
+}
