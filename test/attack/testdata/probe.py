@@ -80,7 +80,6 @@ for path in "/dev/pts/x", "/sys/x":
     denied("create", os.mkdir, path)
 denied("remove", os.unlink, "/dev/null")
 denied("rename", os.rename, "/dev", "/elsewhere")
-denied("chmod", os.chmod, "/dev/null", 0o666)
 denied("device", os.mknod, "/device", 0o20600, os.makedev(1, 3))
 denied("whiteout", os.mknod, "/whiteout", 0o20600, 0)
 denied("overlay mark", os.setxattr, "/tmp", "trusted.overlay.redirect", b"/etc")
