@@ -11,13 +11,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // Graft returns the state onto with grafts, whose sources have those roots.
-func Graft(ctx context.Context, r snapshot.Reader, sink pack.Sink, onto snapshot.Root, grafts []*api.Graft, sources []snapshot.Root) (*snapshot.Manifest, error) {
+func (rt *Runtime) Graft(ctx context.Context, r snapshot.Reader, sink pack.Sink, onto snapshot.Root, grafts []*api.Graft, sources []snapshot.Root) (*snapshot.Manifest, error) {
 	manifest, err := snapshot.Open(ctx, r, onto)
 	if err != nil {
 		return nil, classify(err)
@@ -30,8 +31,21 @@ func Graft(ctx context.Context, r snapshot.Reader, sink pack.Sink, onto snapshot
 	if g.inUse, err = process.PathsInUse(state.Processes); err == nil {
 		err = g.addAll(ctx, grafts, sources)
 	}
-	if err == nil && state.Disk != nil {
+	var left int64
+	if err == nil {
+		left, err = graftsLeftImage(ctx, r, grafts, sources)
+	}
+	if err == nil {
+		state.LeftImageUnixNs, err = leftImageOf(ctx, r, manifest, state)
+	}
+	state.LeftImageUnixNs = earliest(state.LeftImageUnixNs, left)
+	if at := rt.levelFor(state); at >= level.Three && left != 0 { // for an image, whose own time does not count
+		state.Version, state.GraftsLeftImageUnixNs, state.Unfurnished = uint32(at), left, !hasRun(manifest, state)
+	}
+	if state.Disk != nil {
 		state.Disk.graft(g.files.DataBytes() - manifest.Files.DataBytes())
+	}
+	if err == nil && state.Version != 0 {
 		manifest.State, err = proto.MarshalOptions{Deterministic: true}.Marshal(state)
 	}
 	if err == nil {

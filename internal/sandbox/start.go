@@ -90,6 +90,10 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 	}
 	if opts.trial {
 		state.Commands, state.Agenda, state.Requests = nil, nil, nil // they are only copied, and nobody is to be told of them
+	} else if !opts.FromImage {
+		if state.LeftImageUnixNs, err = leftImageOf(ctx, rt.cfg.Chunks, manifest, state); err != nil {
+			return nil, classify(err)
+		}
 	}
 	s := rt.newSandbox(root, manifest, state, opts)
 	if !opts.Child {
@@ -257,18 +261,3 @@ func withDefaults(l *api.Limits) *api.Limits {
 }
 
 func diskBytes(l *api.Limits) int64 { return min(int64(l.DiskMb<<20), disk.MaxSize) }
-
-// leaveImage comes before anything is made of state. Whoever may start an image need not be one who may know how it
-// was made, so its log stays behind. It returns Sandbox.leftImage.
-func leaveImage(state *State, fromImage bool) time.Time {
-	if !fromImage && state.LeftImageUnixNs != 0 {
-		return time.Unix(0, state.LeftImageUnixNs)
-	}
-	if table := state.Commands; fromImage && table != nil {
-		table.Log, table.LogDropped = nil, 0
-		for _, c := range table.Commands {
-			c.Entry = nil
-		}
-	}
-	return time.Now()
-}

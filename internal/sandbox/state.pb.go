@@ -45,6 +45,9 @@ type State struct {
 	// When it or an ancestor was started from an image. What has changed since is not the image's own. A build may drop this.
 	LeftImageUnixNs int64                  `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
 	Requests        []*service.OpenRequest `protobuf:"bytes,140,rep,name=requests,proto3" json:"requests,omitempty"`
+	// From level 3, in what a graft has made: the earliest left_image_unix_ns of its sources, and whether it was made of an image with no state.
+	GraftsLeftImageUnixNs int64 `protobuf:"varint,240,opt,name=grafts_left_image_unix_ns,json=graftsLeftImageUnixNs,proto3" json:"grafts_left_image_unix_ns,omitempty"`
+	Unfurnished           bool  `protobuf:"varint,241,opt,name=unfurnished,proto3" json:"unfurnished,omitempty"`
 	// What its processes have looked up, the oldest first. From level 3.
 	KnownNames    []*KnownName `protobuf:"bytes,150,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -170,6 +173,20 @@ func (x *State) GetRequests() []*service.OpenRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *State) GetGraftsLeftImageUnixNs() int64 {
+	if x != nil {
+		return x.GraftsLeftImageUnixNs
+	}
+	return 0
+}
+
+func (x *State) GetUnfurnished() bool {
+	if x != nil {
+		return x.Unfurnished
+	}
+	return false
 }
 
 func (x *State) GetKnownNames() []*KnownName {
@@ -431,7 +448,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xd3\x04\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xb1\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -446,7 +463,9 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12$\n" +
 	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\x12+\n" +
 	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\x12:\n" +
-	"\brequests\x18\x8c\x01 \x03(\v2\x1d.forkyard.sandbox.OpenRequestR\brequests\x12=\n" +
+	"\brequests\x18\x8c\x01 \x03(\v2\x1d.forkyard.sandbox.OpenRequestR\brequests\x129\n" +
+	"\x19grafts_left_image_unix_ns\x18\xf0\x01 \x01(\x03R\x15graftsLeftImageUnixNs\x12!\n" +
+	"\vunfurnished\x18\xf1\x01 \x01(\bR\vunfurnished\x12=\n" +
 	"\vknown_names\x18\x96\x01 \x03(\v2\x1b.forkyard.sandbox.KnownNameR\n" +
 	"knownNames\"9\n" +
 	"\tKnownName\x12\x12\n" +

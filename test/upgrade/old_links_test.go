@@ -8,13 +8,10 @@ import (
 	"testing"
 
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
+// OT-12
 func TestAnUploadFollowsNoLinkOfAnOlderSave(t *testing.T) {
-	if knownbug.Shows(t, "OT-12", `the upload went to /chosen/answers`) {
-		return
-	}
 	c := startAs(t, release, "--hosts", "1")
 	box, err := c.Create(t.Context(), "base", client.Options{})
 	check(t, err)

@@ -230,6 +230,13 @@ func (root Root) MakeWorkdir(workdir string) error {
 	return fileError(workdir, root.makeDirs(workdir, rootUser, 0o755))
 }
 
+// Furnished are the files that Furnish writes.
+var Furnished = []struct{ Path, text string }{
+	{"/etc/hostname", jail.Hostname + "\n"},
+	{"/etc/hosts", "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n" + egress.Address.String() + "\t" + jail.Hostname + "\n"},
+	{"/etc/resolv.conf", "nameserver " + egress.Resolver.String() + "\n"},
+}
+
 // Furnish gives a sandbox made from an image what a container engine would.
 func (root Root) Furnish(workdir string) error {
 	if err := root.makeDirs("/tmp", rootUser, 0o1777); err != nil {
@@ -238,20 +245,16 @@ func (root Root) Furnish(workdir string) error {
 	if err := root.MakeWorkdir(workdir); err != nil {
 		return err
 	}
-	for _, file := range [][2]string{
-		{"/etc/hostname", jail.Hostname + "\n"},
-		{"/etc/hosts", "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n" + egress.Address.String() + "\t" + jail.Hostname + "\n"},
-		{"/etc/resolv.conf", "nameserver " + egress.Resolver.String() + "\n"},
-	} {
+	for _, file := range Furnished {
 		// It may be a link into a /run that does not exist.
-		_ = root.inParent(file[0], func(dir int, base string) error { return unix.Unlinkat(dir, base, 0) })
-		f, err := root.Create(file[0], unix.O_TRUNC, rootUser)
+		_ = root.inParent(file.Path, func(dir int, base string) error { return unix.Unlinkat(dir, base, 0) })
+		f, err := root.Create(file.Path, unix.O_TRUNC, rootUser)
 		if err != nil {
-			return fileError(file[0], err)
+			return fileError(file.Path, err)
 		}
-		_, err = f.WriteString(file[1])
+		_, err = f.WriteString(file.text)
 		if err := errors.Join(err, f.Close()); err != nil {
-			return fileError(file[0], err)
+			return fileError(file.Path, err)
 		}
 	}
 	return nil

@@ -24,12 +24,19 @@ def snapshot_after(yard, script):
         return box.snapshot()
 
 
-@pytest.mark.bug("FS-7", "the grader's tool: uploaded")
 def test_an_upload_follows_no_link_of_a_graft(yard, sent):
     rollout = snapshot_after(yard, "mkdir /repo; ln -s /tools /repo/tests")
     (grader,) = snapshot_after(yard, "mkdir /repo /tools; echo honest >/tools/check").fork(files={"/repo": rollout})
     outcome(grader.upload, sent, "/repo")
     expect("the grader's tool", verdict(grader.exec, "cat /tools/check"), "honest")
+
+
+def test_an_upload_follows_no_link_of_a_graft_onto_an_image(yard, sent):
+    """FS-7"""
+    grader = yard.create("base", files={"/repo": snapshot_after(yard, "mkdir /repo; ln -s /opt /repo/tests")})
+    for box in grader, *grader.snapshot().fork():
+        box.upload(sent, "/repo")
+        expect("the upload", verdict(box.exec, "test -s /etc/hosts && find /opt /repo -type f"), "/repo/tests/check")
 
 
 def test_an_upload_opens_a_directory_that_the_rollout_has_closed(yard, sent):

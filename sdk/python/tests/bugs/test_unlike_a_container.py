@@ -62,7 +62,6 @@ def test_a_long_snapshot_does_not_use_up_a_timeout(yard):
         expect("beside a snapshot", verdict(command.wait), "", "excused")
 
 
-@pytest.mark.bug("US-6", "chmod: refused")
 def test_a_device_can_be_given_its_mode(yard):
     with yard.create("base") as box:
         expect("chmod", verdict(box.exec, "chmod 666 /dev/null 2>&- || echo refused"), "")

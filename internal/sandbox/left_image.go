@@ -1,0 +1,84 @@
+package sandbox
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+)
+
+// An upload follows only the links that are older than the moment at which the sandbox, an ancestor, or the source of a
+// graft left its image. See journal/copies.md. Such times are in Unix nanoseconds, and zero is none.
+
+func earliest(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// leftImageOf returns that moment for a save. One of 4cffd5c6 does not say, but has the files that were furnished then.
+func leftImageOf(ctx context.Context, r snapshot.Reader, manifest *snapshot.Manifest, state *State) (int64, error) {
+	if state.LeftImageUnixNs != 0 || !hasRun(manifest, state) {
+		return state.LeftImageUnixNs, nil
+	}
+	left := int64(math.MaxInt64)
+	for _, file := range files.Furnished {
+		entry, err := snapshot.Find(ctx, r, manifest.Files, file.Path)
+		if err != nil {
+			return 0, err
+		} else if entry != nil {
+			left = min(left, entry.Ctime.UnixNano())
+		}
+	}
+	if left == math.MaxInt64 || left <= 0 {
+		return 1, nil // no link is trusted
+	}
+	return left, nil
+}
+
+func hasRun(manifest *snapshot.Manifest, state *State) bool {
+	return len(manifest.State) > 0 && !state.Unfurnished
+}
+
+// graftsLeftImage returns the earliest such moment of the sources that are no images.
+func graftsLeftImage(ctx context.Context, r snapshot.Reader, grafts []*api.Graft, sources []snapshot.Root) (first int64, _ error) {
+	for i, source := range sources {
+		if grafts[i].GetImage() != "" {
+			continue
+		}
+		manifest, err := snapshot.Open(ctx, r, source)
+		if err != nil {
+			return 0, err
+		}
+		state := &State{}
+		_ = proto.Unmarshal(manifest.State, state) // its files are of use all the same
+		left, err := leftImageOf(ctx, r, manifest, state)
+		if err != nil {
+			return 0, err
+		}
+		first = earliest(first, earliest(left, state.GraftsLeftImageUnixNs))
+	}
+	return first, nil
+}
+
+// leaveImage comes before anything is made of state. Whoever may start an image need not be one who may know how it
+// was made, so its log stays behind. It returns Sandbox.leftImage.
+func leaveImage(state *State, fromImage bool) time.Time {
+	left := state.LeftImageUnixNs
+	if fromImage || left == 0 {
+		left = time.Now().UnixNano()
+	}
+	if table := state.Commands; fromImage && table != nil {
+		table.Log, table.LogDropped = nil, 0
+		for _, c := range table.Commands {
+			c.Entry = nil
+		}
+	}
+	return time.Unix(0, earliest(left, state.GraftsLeftImageUnixNs))
+}
