@@ -8,6 +8,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -43,7 +44,7 @@ func (h *Host) graft(ctx context.Context, id string, grafts []*api.Graft, source
 	}
 	writer := h.scratch.NewWriter()
 	defer writer.Close()
-	manifest, err := h.runtime.Graft(ctx, h.chunks, writer, roots[0], grafts, roots[1:])
+	manifest, err := sandbox.Graft(ctx, h.ledger.Level(), h.chunks, writer, roots[0], grafts, roots[1:])
 	if err != nil {
 		return err
 	}

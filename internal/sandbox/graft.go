@@ -17,8 +17,8 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// Graft returns the state onto with grafts, whose sources have those roots.
-func (rt *Runtime) Graft(ctx context.Context, r snapshot.Reader, sink pack.Sink, onto snapshot.Root, grafts []*api.Graft, sources []snapshot.Root) (*snapshot.Manifest, error) {
+// Graft returns the state onto with grafts, whose sources have those roots, in the formats of a level.
+func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sink, onto snapshot.Root, grafts []*api.Graft, sources []snapshot.Root) (*snapshot.Manifest, error) {
 	manifest, err := snapshot.Open(ctx, r, onto)
 	if err != nil {
 		return nil, classify(err)
@@ -39,7 +39,7 @@ func (rt *Runtime) Graft(ctx context.Context, r snapshot.Reader, sink pack.Sink,
 		state.LeftImageUnixNs, err = leftImageOf(ctx, r, manifest, state)
 	}
 	state.LeftImageUnixNs = earliest(state.LeftImageUnixNs, left)
-	if at := rt.levelFor(state); at >= level.Three && left != 0 { // for an image, whose own time does not count
+	if at >= level.Three && left != 0 { // for an image, whose own time does not count
 		state.Version, state.GraftsLeftImageUnixNs, state.Unfurnished = uint32(at), left, !hasRun(manifest, state)
 	}
 	if state.Disk != nil {

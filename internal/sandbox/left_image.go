@@ -43,7 +43,7 @@ func leftImageOf(ctx context.Context, r snapshot.Reader, manifest *snapshot.Mani
 }
 
 func hasRun(manifest *snapshot.Manifest, state *State) bool {
-	return len(manifest.State) > 0 && !state.Unfurnished
+	return len(manifest.State) > 0 && !state.Unfurnished && !state.hasOnlyMarks()
 }
 
 // graftsLeftImage returns the earliest such moment of the sources that are no images.

@@ -198,7 +198,7 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	}
 	s.Disks.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
 	workdir := files.Absolute(s.spec.Workdir, "")
-	if len(manifest.State) > 0 && !state.hasOnlyMarks() {
+	if hasRun(manifest, state) {
 		if len(state.Processes) == 0 { // only its files were saved
 			image = nil
 		}
