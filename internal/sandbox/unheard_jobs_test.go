@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -40,7 +41,7 @@ var unheardJobTests = map[string]func(*testing.T, *yard){
 		grader := func(onto, rollout snapshot.Root) box {
 			sink := y.env.Scratch.NewWriter()
 			defer sink.Close()
-			manifest, err := Graft(t.Context(), y.env.Chunks, sink, onto, []*api.Graft{{Path: "/repo"}}, []snapshot.Root{rollout})
+			manifest, err := Graft(t.Context(), level.Top, y.env.Chunks, sink, onto, []*api.Graft{{Path: "/repo"}}, []snapshot.Root{rollout})
 			check(t, err)
 			root, err := snapshot.Write(t.Context(), sink, manifest)
 			check(t, err)
