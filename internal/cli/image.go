@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -73,11 +74,13 @@ func addRegistryFlag(cmd *cobra.Command, registries *image.Registries) {
 	cmd.Flags().StringSliceVar(&registries.Allowed, "allow-registry", nil, "http://HOST[:PORT] of a registry that may be sent its login without TLS")
 }
 
+var archiveSuffix = regexp.MustCompile(`(?i)(\.(oci|tar|tgz|gz|zst|tzst|xz|bz2))+$`)
+
 func importImage(ctx context.Context, s *session, registries image.Registries, args []string) error {
 	source, name := args[0], args[len(args)-1]
 	if _, err := os.Stat(source); err == nil && len(args) == 1 {
 		absolute, _ := filepath.Abs(source)
-		name, _, _ = strings.Cut(filepath.Base(absolute), ".")
+		name = archiveSuffix.ReplaceAllString(filepath.Base(absolute), "")
 	}
 	info, err := os.Stat(source)
 	isStream := source == "-" || err == nil && !info.IsDir() && !info.Mode().IsRegular()

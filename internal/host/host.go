@@ -155,7 +155,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
 	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
-	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"))
+	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"), h.ledger.ClusterID())
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
 	h.disk = health.NewDisk(config.Dir)

@@ -3,6 +3,9 @@ mkdir root
 echo 'int puts(const char *); int main() { puts("alone"); }' | gcc -static -x c -o root/hello -
 tar -C root -czf tiny.tar.gz .
 is "$(forkyard image import tiny.tar.gz)" tiny
+cp tiny.tar.gz tiny-3.12.tar.gz
+is "$(forkyard image import tiny-3.12.tar.gz)" tiny-3.12 # CZ-6
+forkyard image rm tiny-3.12
 box=$(forkyard create tiny)
 is "$(forkyard exec "$box" -- /hello now)" alone
 

@@ -36,6 +36,7 @@ var le = binary.LittleEndian
 
 // A Shelf is safe for concurrent use.
 type Shelf struct {
+	cluster string
 	dir      string
 	mostLogs int
 	work     chan func()
@@ -57,8 +58,8 @@ type place struct {
 }
 
 // New returns one that does nothing until Run.
-func New(dir string) *Shelf {
-	return &Shelf{dir: dir, mostLogs: fileLogs, work: make(chan func(), queueLength), seed: maphash.MakeSeed()}
+func New(dir, cluster string) *Shelf {
+	return &Shelf{dir: dir, cluster: cluster, mostLogs: fileLogs, work: make(chan func(), queueLength), seed: maphash.MakeSeed()}
 }
 
 // Run serves the shelf until ctx ends.
@@ -108,8 +109,24 @@ func (s *Shelf) Find(ctx context.Context, req *api.PastLogsRequest) ([]*api.Past
 
 func (s *Shelf) path(name string) string { return filepath.Join(s.dir, name) }
 
+// dropForeign removes the logs of another cluster, which the host has served before.
+func (s *Shelf) dropForeign() error {
+	owner, _ := os.ReadFile(s.path("cluster")) // afa1f0ce has left none
+	if len(owner) > 0 && string(owner) != s.cluster {
+		if err := errors.Join(os.RemoveAll(s.path("older")), os.RemoveAll(s.path("newer"))); err != nil {
+			return err
+		}
+	} else if len(owner) > 0 {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(s.dir, 0o700), os.WriteFile(s.path("cluster"), []byte(s.cluster), 0o600))
+}
+
 func (s *Shelf) open() (err error) {
 	if s.older == nil {
+		if err := s.dropForeign(); err != nil {
+			return err
+		}
 		s.older, err = s.openFile("older")
 	}
 	if s.newer == nil && err == nil {

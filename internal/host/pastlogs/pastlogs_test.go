@@ -12,9 +12,9 @@ import (
 )
 
 func TestTheLatestLogsOutliveACrash(t *testing.T) {
-	dir := t.TempDir()
+	dir, cluster := t.TempDir(), "first"
 	use := func(from, to int, want string) {
-		s, ended := New(dir), make(chan struct{})
+		s, ended := New(dir, cluster), make(chan struct{})
 		s.mostLogs = 3
 		ctx, stop := context.WithCancel(t.Context())
 		go func() { s.Run(ctx); close(ended) }()
@@ -44,4 +44,6 @@ func TestTheLatestLogsOutliveACrash(t *testing.T) {
 		t.Fatal(err)
 	}
 	use(8, 9, "|86543|4|")
+	cluster = "second" // OV-6
+	use(0, 1, "|0||")
 }

@@ -52,7 +52,7 @@ func (c *Capture) capturePosition(d *description) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", path.Name, err)
 	}
-	if rest = slices.DeleteFunc(rest, entry.isDot); len(rest) == 0 {
+	if len(rest) == 0 {
 		path.Exhausted = true
 		return nil
 	}
@@ -65,9 +65,11 @@ func (c *Capture) capturePosition(d *description) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", path.Name, err)
 	}
+	// A restored directory lists the dots first, and ext4 anywhere. From there they cannot be reached without repeating other names.
+	dotsStay := len(all) >= 2 && all[0].name == "." && all[1].name == ".."
 	present := map[string]bool{}
 	for _, e := range all {
-		present[e.name] = true
+		present[e.name] = dotsStay || !e.isDot()
 	}
 	// An overlay goes on listing the names that a directory had when the listing began.
 	next := slices.IndexFunc(rest, func(e entry) bool { return present[e.name] })

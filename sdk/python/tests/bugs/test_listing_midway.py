@@ -2,19 +2,32 @@
 
 import pytest
 
-from .rig import same_after_a_fork
+from .rig import begin, expect, finish
 
-
-@pytest.mark.parametrize("names", ["", "f"])
-def test_a_listing_that_has_had_one_entry_gets_the_rest(yard, names):
-    """OV-7."""
-    program = f"""
-os.mkdir("/d")
-for name in {names!r}: open("/d/" + name, "w").close()
-fd, entry = os.open("/d", 0), ctypes.create_string_buffer(24)
-def read(): return entry.raw[19:].split(b"\\0")[0].decode() if libc.syscall(217, fd, entry, 24) > 0 else ""
-first = read()
+PROGRAM = """
+entry = ctypes.create_string_buffer(24)
+def read(fd): return entry.raw[19:].split(b"\\0")[0].decode() if libc.syscall(217, fd, entry, 24) > 0 else ""
+listings = []
+for name in os.listdir("/d"):
+    names = [".", "..", *os.listdir("/d/" + name)]
+    for count in range(len(names) + 1):
+        fd = os.open("/d/" + name, 0)
+        listings.append((fd, names, [read(fd) for _ in range(count)]))
 midway()
-print(first, *iter(read, ""))
+for fd, names, got in listings:
+    got += iter(lambda: read(fd), "")
+    if sorted(got) != sorted(names): print(got)
 """
-    same_after_a_fork(yard, program, f". .. {names}".strip(), memory_mb=256)
+
+
+@pytest.mark.parametrize("inherited", [pytest.param(False, marks=[pytest.mark.known, pytest.mark.bug("OV-7", "after a fork")]), True])
+def test_a_listing_gives_each_entry_once_wherever_a_fork_falls(yard, inherited):
+    """OV-7."""
+    box = yard.create("base", memory_mb=256)
+    box.exec("mkdir -p /d/{empty,one,many,mixed}; touch /d/one/f /d/{many,mixed}/{a..k}")
+    if inherited:
+        box.pause()
+    box.exec("touch /d/mixed/{l..p}")
+    command = begin(box, PROGRAM)
+    with box, box.snapshot().fork()[0] as child:
+        expect("after a fork", finish(child, command), "")
