@@ -102,12 +102,13 @@ func (w *archiveWriter) flush() error {
 
 // ReadArchive writes a tar of a path to w, as Guest.ReadArchive describes. A host of an older release makes it Incompatible.
 func (s *Sandbox) ReadArchive(ctx context.Context, path string, w io.Writer) error {
+	req := s.pathRequest(path)
 	out := tap{to: w}
 	err := s.client.retry(ctx, func(func()) error {
 		if out.offset > 0 {
 			return api.Errorf(api.Interrupted, "the read of %s was cut; read it again", path)
 		}
-		stream, err := s.client.Guest.ReadArchive(ctx, s.pathRequest(path))
+		stream, err := s.client.Guest.ReadArchive(ctx, req)
 		if err != nil {
 			return err
 		}

@@ -101,6 +101,9 @@ func (g *Gateway) AbandonFork(ctx context.Context, req *api.AbandonForkRequest) 
 // record takes a fork's first two steps.
 func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline time.Time, timing *api.Timing) ([]*group, ledger.Try, error) {
 	began := time.Now()
+	if err := g.checkDigests(ctx, req.Digests); err != nil {
+		return nil, 0, err
+	}
 	from, err := g.graftedSource(ctx, req)
 	if err != nil {
 		return nil, 0, err

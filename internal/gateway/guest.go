@@ -52,7 +52,8 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		}
 	}
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
-	f.onStarted = func(*api.Started) { req.Stdin = nil } // no retry needs it
+	req.HasItsStdin = true
+	f.onStarted = func(*api.Started) { req.Stdin, req.HasItsStdin = nil, false } // no retry needs it
 	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) {
 		pin() // etcd may be back
 		return p.guest.Exec(ctx, req)

@@ -151,6 +151,14 @@ func (g *Gateway) renewAhead(ctx context.Context, record ledger.Sandbox, req *ap
 
 // TakeSnapshot implements Yard.
 func (g *Gateway) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (*api.Snapshot, error) {
+	taken, err := g.takeSnapshot(ctx, req)
+	if err == nil && taken.Timing == nil { // so it may be an earlier call's
+		err = g.checkNotUndone(ctx, req.Target, taken)
+	}
+	return taken, err
+}
+
+func (g *Gateway) takeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (*api.Snapshot, error) {
 	if err := cmp.Or(checkTarget(req.Target), checkLabels(req.Labels), checkDuration("ttl", req.Ttl, maxTTL)); err != nil {
 		return nil, err
 	}
@@ -239,7 +247,7 @@ func (g *Gateway) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
 	// If the record cannot be read, asking the host says why.
 	if record, err := g.ledger.GetSandbox(ctx, req.Target.Sandbox); err == nil && !record.Destroyed && !record.RolledBackBy(req.Target.Key) {
-		if err := g.ledger.CheckRewrite(record); err != nil {
+		if err := cmp.Or(g.ledger.CheckRewrite(record), g.checkDigests(ctx, req.Digests)); err != nil {
 			return nil, err
 		}
 		g.pin(ctx, req.Target)

@@ -360,12 +360,12 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 		}
 		var err error
 		if b.record.RolledBackBy(req.Target.Key) {
-			res.Generation, err = h.generationMadeBy(ctx, b.record, req.Target)
+			res.Generation, err = h.generationMadeBy(ctx, b.record, req)
 		} else if err = b.record.Check(req.Target.Generation); err == nil {
 			if err = h.rollbackLocked(ctx, b, req); err == nil {
 				res.Generation = b.record.Generation
 			} else if errors.Is(err, ledger.ErrRepeated) { // the record has had too many keys since
-				res.Generation, err = h.generationMadeBy(ctx, b.record, req.Target)
+				res.Generation, err = h.generationMadeBy(ctx, b.record, req)
 			}
 		}
 		if err != nil {
@@ -384,8 +384,12 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 }
 
 // generationMadeBy answers the repeat of a rollback. Whatever has happened since is still news to a caller that has a generation.
-func (h *Host) generationMadeBy(ctx context.Context, record *ledger.Sandbox, target *api.Target) (uint64, error) {
+func (h *Host) generationMadeBy(ctx context.Context, record *ledger.Sandbox, req *api.RollbackRequest) (uint64, error) {
+	target := req.Target
 	first, err := h.ledger.AnswerOf(ctx, ledger.OnceFor("rollback", target))
+	if to := first.GetSnapshot(); to != "" && to != req.Snapshot {
+		return 0, api.Errorf(api.AlreadyExists, "this key has rolled the sandbox back to another snapshot, %s", to)
+	}
 	if made := first.GetGeneration(); err != nil || made != 0 && (target.Generation == made-1 || target.Generation == made) {
 		return made, err
 	}
@@ -410,7 +414,7 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 				return ledger.Commit{}, err
 			}
 			next.Rollback(snap, req.Target.Key)
-			made := &api.Answer{Generation: next.Generation}
+			made := &api.Answer{Generation: next.Generation, Snapshot: req.Snapshot}
 			return ledger.Commit{Once: ledger.OnceFor("rollback", req.Target), Answer: made, Holders: []ledger.Record{snap}}, nil
 		})
 	}

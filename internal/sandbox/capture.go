@@ -13,6 +13,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -189,7 +190,7 @@ func outlast(ctx context.Context, again patience, attempt func() (*Capture, erro
 func (cs *captures) captureParked(ctx context.Context, sink pack.Sink, leaves bool) (_ *Capture, err error) {
 	s := cs.sandbox
 	s.jobs.reviewAgenda()
-	at := &instant{clocks: s.clock.read(), image: s.parking.image, agenda: s.jobs.agenda.toSave(leaves)}
+	at := &instant{clocks: s.clock.read(), image: s.parking.image, agenda: s.jobs.agenda.toSave(leaves || isUnasked(ctx))}
 	if at.commands, err = s.commands.Save(ctx, leaves); err != nil {
 		return nil, err
 	}
@@ -204,6 +205,9 @@ func (cs *captures) captureParked(ctx context.Context, sink pack.Sink, leaves bo
 
 func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
 	s := cs.sandbox
+	if s.level < level.Three {
+		at.commands.ForgetShortenedWaits()
+	}
 	var warnings []string
 	if at.leftOut != "" {
 		warnings = append(warnings, at.leftOut)

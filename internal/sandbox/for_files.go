@@ -46,8 +46,8 @@ func (s forFiles) ExplainDamage(ctx context.Context, use func() error) error {
 	return s.rt.cfg.Files.Explain(ctx, use)
 }
 
-func (s forFiles) TellOfMarks(kind, path string, accepted bool) error {
-	return s.commands.TellOfMarks(kind, path, accepted)
+func (s forFiles) TellOfMarks(kind, path, key string, accepted bool) error {
+	return s.commands.TellOfMarks(kind, path, key, accepted)
 }
 
 func (s forFiles) CopiedUp(ctx context.Context, inode uint64) error {

@@ -117,8 +117,9 @@ func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOp
 	if err = cmp.Or(f.checkKills(), err); err != nil {
 		return err
 	}
-	f.at.agenda = f.agenda.toSave(leaves)
-	if f.resets && leaves {
+	resumed := leaves || isUnasked(ctx) // and not forked, by one who has chosen this moment
+	f.at.agenda = f.agenda.toSave(resumed)
+	if f.resets && resumed {
 		f.at.commands.Interrupt(connectionsReset, f.resetMarks)
 	}
 	return nil

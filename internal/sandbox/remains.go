@@ -97,7 +97,7 @@ func (rt *Runtime) CaptureRemains(ctx context.Context, layer, keys *os.File, not
 	if !r.Child || was.Commands.GetOwner() == r.ID {
 		commands.Keys = slices.Concat(was.Commands.GetKeys(), commands.Keys)
 	} else {
-		commands.Keys = slices.Concat(was.Commands.ShellKeys(), commands.Keys)
+		commands.Keys = slices.Concat(was.Commands.KeysFor(r.ID), commands.Keys)
 	}
 	sink := rt.cfg.Scratch.NewWriter()
 	defer sink.Close() // a failed write has failed its Add too

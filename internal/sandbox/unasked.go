@@ -60,12 +60,16 @@ func (u *Unasked) Begin(ctx context.Context, callOff func(), yields bool) (*Capt
 	r := s.current()
 	connected := func() bool { return s.services.Open() || r != nil && r.jail.Network().Connections() > 0 }
 	u.captured = quiet{since: time.Now(), carried: s.commands.Carried(), connected: connected(), parked: r == nil}
-	c, err := s.BeginSnapshot(ctx)
+	c, err := s.BeginSnapshot(context.WithValue(ctx, unaskedKey{}, true))
 	if err == nil {
 		u.captured.due, u.captured.connected = c.due, u.captured.connected || connected()
 	}
 	return c, err
 }
+
+type unaskedKey struct{}
+
+func isUnasked(ctx context.Context) bool { return ctx.Value(unaskedKey{}) != nil }
 
 // Saved says that the last capture has been acknowledged.
 func (u *Unasked) Saved() { u.saved = u.captured }

@@ -68,7 +68,7 @@ var unheardJobTests = map[string]func(*testing.T, *yard){
 			b := y.create(t, nil)
 			b.must(&api.ExecRequest{Target: key("k"), Script: "while :; do :; done", KeepStdin: true, Background: true})
 			b = b.displace(y, stall.LongestCatchUp)
-			if call(b); b.commands.TellOfMarks("read", "/result", false) == nil {
+			if call(b); b.commands.TellOfMarks("read", "/result", "", false) == nil {
 				t.Errorf("%s has passed over a job that is a minute behind", name)
 			}
 			b.Destroy()

@@ -1,6 +1,6 @@
 # A client's own repeat swallows a read's `Interrupted`
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Ids.** SD-15. **Found by** the independent check of afa1f0ce.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `TellOfMarks` counts a path as told once it has made the error, and ignores the call's key.
 
-**Fix.** None has been tried. It should remember the key that it has told, and tell that one again.
+**Fix.** It remembers the key that it has told, and tells that one again.
 
-**Expected to fail:** `test_the_repeat_of_a_read_is_interrupted_too`.
+**Test.** `test_the_repeat_of_a_read_is_interrupted_too`.
+
+**Cost.** None is known.

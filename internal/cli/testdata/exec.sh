@@ -18,6 +18,14 @@ mkfifo out
 status=0 && wait $! || status=$?
 is $status 7
 
+# CZ-7: under nohup a hangup is not passed on. Signals are passed on in their order.
+nohup "$FORKYARD" exec "$box" --no-stdin -- 'trap "echo hangup" HUP; trap "echo term; exit 0" TERM; touch /trapped; while :; do sleep 0.1; done' >nohup.txt 2>/dev/null &
+forkyard exec "$box" -- 'until [ -e /trapped ]; do sleep 0.05; done'
+kill -HUP $!
+kill -TERM $!
+wait $!
+is "$(cat nohup.txt)" term
+
 # On a terminal the shell has one too, of the same size.
 is "$(echo 'stty size; exit' | script -qec "stty rows 33 cols 99; $FORKYARD shell $box" /dev/null)" "*33 99*"
 is "$(echo 'echo $((6 * 7))' | forkyard shell "$box")" 42

@@ -36,7 +36,7 @@ var le = binary.LittleEndian
 
 // A Shelf is safe for concurrent use.
 type Shelf struct {
-	cluster string
+	cluster  string
 	dir      string
 	mostLogs int
 	work     chan func()

@@ -147,16 +147,33 @@ func interrupt(stalled *api.Stalled, reason string) {
 }
 
 // InterruptForWallClock is for a sandbox that is being resumed. The wall clock has run on, so a command that was waiting
-// for a time on it has found its wait cut short.
+// for a time on it has had its wait cut short, if it is still running then.
 func (saved *CommandTable) InterruptForWallClock(deadlines map[uint32]int64, resumed time.Time) {
 	now := resumed.UnixNano()
 	if now-saved.GetSavedAtUnixNs() <= int64(stall.Tolerated) {
 		return
 	}
 	for _, c := range saved.GetCommands() {
-		if deadline, ok := deadlines[c.Info.Pid]; ok && deadline <= now && c.Exit == nil && c.Stalled != nil {
-			interrupt(c.Stalled, "a time on the wall clock that it was waiting for passed while its sandbox was paused")
+		if deadline, ok := deadlines[c.Info.Pid]; ok && c.Exit == nil && c.Stalled != nil {
+			c.ShortenedWaitUnixNs = min(deadline, cmp.Or(c.ShortenedWaitUnixNs, deadline))
+			c.reviewWallClock(c.Stalled, resumed)
 		}
+	}
+}
+
+func (c *CommandState) reviewWallClock(stalled *api.Stalled, now time.Time) {
+	if c.ShortenedWaitUnixNs != 0 && c.ShortenedWaitUnixNs <= now.UnixNano() {
+		interrupt(stalled, "a time on the wall clock that it was waiting for passed while its sandbox was paused, or too soon afterwards")
+	}
+}
+
+// ForgetShortenedWaits is for a table that is saved below level 3.
+func (saved *CommandTable) ForgetShortenedWaits() {
+	for _, c := range saved.GetCommands() {
+		if c.Exit == nil {
+			c.reviewWallClock(c.Stalled, time.Now())
+		}
+		c.ShortenedWaitUnixNs = 0
 	}
 }
 

@@ -81,9 +81,7 @@ func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession
 		return err
 	}
 	if wholeSession {
-		for group := range r.session(pid).groups {
-			_ = r.Jail.Signal(ctx, -group, unix.SIGKILL) // it may be gone
-		}
+		r.killSession(ctx, pid)
 	}
 	patient, cancel := context.WithTimeout(ctx, reapPatience)
 	defer cancel()
@@ -95,6 +93,19 @@ func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession
 		t.beginEndingLocked(c, unix.WaitStatus(unix.SIGKILL), jail.Usage{})
 	}
 	return nil
+}
+
+// killSession looks again until it finds no group that is new, as those that it has yet to kill can make more.
+func (r *Run) killSession(ctx context.Context, pid uint32) {
+	const mostLooks = 16 // a sandbox must not hold its gate for ever
+	killed := map[int]bool{}
+	for look, before := 0, -1; len(killed) > before && look < mostLooks; look++ {
+		before = len(killed)
+		for group := range r.session(pid).groups {
+			killed[group] = true
+			_ = r.Jail.Signal(ctx, -group, unix.SIGKILL) // it may be gone
+		}
+	}
 }
 
 // A session is what runs in that of a command.
@@ -318,6 +329,7 @@ func (t *Table) endLocked(c *command) {
 	t.reviewAlarmsLocked(c)
 	c.reviewInput()
 	c.Exit.Stalled = c.stalled()
+	c.reviewWallClock(c.Exit.Stalled, time.Now())
 	if len(t.marks) > 0 {
 		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)
 	}

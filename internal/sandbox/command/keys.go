@@ -20,6 +20,7 @@ func requestHash(req *api.ExecRequest) uint64 {
 func requestNotes(id string, req *api.ExecRequest) map[string]uint64 {
 	return map[string]uint64{
 		"shape " + id: hashKey(fmt.Sprint(req.KeepStdin, req.Keep != nil, req.Keep.GetHead(), req.Keep.GetTail())),
+		"pty " + id:   hashKey(fmt.Sprint(req.Pty != nil, "terminal")),
 		"stdin " + id: hashKey("data " + string(req.Stdin)),
 	}
 }
@@ -48,7 +49,7 @@ func (t *Table) checkRequest(c *command, req *api.ExecRequest) error {
 	}
 	id := c.Info.Command
 	differs, notes := c.Request != 0 && c.Request != requestHash(req), requestNotes(id, req)
-	if len(req.Stdin) == 0 { // a gateway's own retry leaves it out
+	if len(req.Stdin) == 0 && !req.HasItsStdin { // a gateway's own retry leaves it out
 		delete(notes, "stdin "+id)
 	}
 	t.mu.Lock()
@@ -74,7 +75,27 @@ func (t *Table) SnapshotKey(id string) (string, error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if _, ours := t.noteLocked("shape " + id); c.Request != 0 && !ours && slices.Contains(t.keys, hashKey(execKey(id))) {
+		return id, nil // afa1f0ce started it, and so has named its snapshot
+	}
 	return fmt.Sprintf("after %x of %d", hashKey(id), c.StartedNs), nil
+}
+
+// KeysFor returns the latest keys, for another sandbox that starts from this table. Each but a shell's is masked with both
+// sandboxes' ids. So it matches nothing there, and is itself again if a rollback brings the state back to the one that was given it.
+func (saved *CommandTable) KeysFor(heir string) []uint64 {
+	if saved.GetOwner() == heir {
+		return shellKeysOf(saved.GetKeys())
+	}
+	old, mask := max(len(saved.GetKeys())-keptKeys, 0), hashKey(saved.GetOwner())^hashKey(heir)
+	keys := shellKeysOf(saved.GetKeys()[:old])
+	for _, key := range saved.GetKeys()[old:] {
+		if key>>shellKeyBits != shellKeyMark {
+			key ^= mask
+		}
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // A note is a number that follows the hash of its name among the keys, and so is saved, aged and forgotten with them, by every release.

@@ -85,9 +85,14 @@ func withMarks(marks, more []*Mark) []*Mark {
 	return marks
 }
 
-// TellOfMarks interrupts the first call of each kind for each path. A result can be that a file is missing or unchanged, so
+type telling struct {
+	atNs int64
+	key  uint64
+}
+
+// TellOfMarks interrupts the first call of each kind for each path, and its repeats by key. A result can be that a file is missing or unchanged, so
 // no file is known to be safe. The marks stay, as whoever follows a log may not be the one who scores.
-func (t *Table) TellOfMarks(kind, path string, accepted bool) error {
+func (t *Table) TellOfMarks(kind, path, key string, accepted bool) error {
 	if accepted {
 		return nil
 	}
@@ -98,15 +103,15 @@ func (t *Table) TellOfMarks(kind, path string, accepted bool) error {
 	if reason := t.Sandbox.TakeServiceHarm(); reason != "" {
 		t.harmLocked(reason)
 	}
-	toldNs, told := t.told[call]
+	last, told := t.told[call]
 	for _, m := range t.marks {
-		if told && m.SinceNs <= toldNs {
+		if told && m.SinceNs <= last.atNs && (key == "" || hashKey(key) != last.key) {
 			continue
 		}
 		if t.told == nil || len(t.told) >= mostTold {
-			t.told = map[uint64]int64{}
+			t.told = map[uint64]telling{}
 		}
-		t.told[call] = t.now()
+		t.told[call] = telling{t.now(), hashKey(key)}
 		return api.Errorf(api.Interrupted, "%s%s. Ask again to have %s as it is, or run any command to be told for the last time", jobHarmed, m.Reason, path)
 	}
 	return nil

@@ -26,7 +26,13 @@ const (
 	keptUnclaimedOutput = 32 << 20
 )
 
-func (c *command) stale(now int64) bool { return c.ToldNs != 0 && now-c.ToldNs > int64(freshFor) }
+func (c *command) stale(now int64) bool {
+	life := freshFor
+	if c.Keyed && c.Request != 0 { // its caller has chosen the key, and may repeat it for as long as that lasts
+		life = keyLife
+	}
+	return c.ToldNs != 0 && now-c.ToldNs > int64(life)
+}
 
 func (c *command) keptBytes() (size uint64) {
 	for i := range c.outputs {

@@ -34,7 +34,7 @@ const (
 // shellFailure makes that an error, so that it is not taken for the script's result.
 func (c *command) shellFailure() *api.Failure {
 	_, why, refused := strings.Cut(string(c.Stderr.tail(failedLogTail)), refusal)
-	if !refused || c.Exit.Code != refusalCode {
+	if !refused || c.Exit.Code != refusalCode || !strings.HasPrefix(c.Info.Tag, shellTagPrefix) {
 		return nil
 	}
 	return &api.Failure{Kind: api.Invalid, Message: refusal + strings.ToValidUTF8(strings.TrimSpace(why), "")}
@@ -156,9 +156,11 @@ func inShell(req *api.ExecRequest, uid uint32, specEnv map[string]string) string
 		quote(bashState), quote(posixState), shellFiles(req.Shell, uid)[0], oneLine, note, check, checkDirectory(req.Script))
 }
 
+const shellTagPrefix = "forkyard.shell-"
+
 // shellTag is that of a shell's scripts, by which they are known after a pause too.
 func shellTag(name string, uid uint32) string {
-	return fmt.Sprintf("forkyard.shell-%d-%x", uid, hashKey(name))
+	return fmt.Sprintf("%s%d-%x", shellTagPrefix, uid, hashKey(name))
 }
 
 // holdsShell is false for a script whose caller has left, or has not come back. That saves nothing once another has begun.

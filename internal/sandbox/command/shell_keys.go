@@ -17,9 +17,6 @@ func shellKeysOf(keys []uint64) []uint64 {
 	return slices.Clone(keys[max(len(keys)-keptKeys, 0):])
 }
 
-// ShellKeys returns those of its keys that a child inherits.
-func (saved *CommandTable) ShellKeys() []uint64 { return shellKeysOf(saved.GetKeys()) }
-
 func (t *Table) shellHasRun(tag string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

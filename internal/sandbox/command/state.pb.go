@@ -189,9 +189,11 @@ type CommandState struct {
 	Entry *api.LogEntry `protobuf:"bytes,60,opt,name=entry,proto3" json:"entry,omitempty"`
 	Keep  *api.Keep     `protobuf:"bytes,150,opt,name=keep,proto3" json:"keep,omitempty"`
 	// With check_key: a hash of what was asked for.
-	Request       uint64 `protobuf:"fixed64,151,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Request uint64 `protobuf:"fixed64,151,opt,name=request,proto3" json:"request,omitempty"`
+	// The first time on the wall clock that it was waiting for during a pause. From level 3.
+	ShortenedWaitUnixNs int64 `protobuf:"varint,170,opt,name=shortened_wait_unix_ns,json=shortenedWaitUnixNs,proto3" json:"shortened_wait_unix_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CommandState) Reset() {
@@ -374,6 +376,13 @@ func (x *CommandState) GetKeep() *api.Keep {
 func (x *CommandState) GetRequest() uint64 {
 	if x != nil {
 		return x.Request
+	}
+	return 0
+}
+
+func (x *CommandState) GetShortenedWaitUnixNs() int64 {
+	if x != nil {
+		return x.ShortenedWaitUnixNs
 	}
 	return 0
 }
@@ -698,7 +707,7 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
-	"logDropped\"\xcf\x06\n" +
+	"logDropped\"\x85\a\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -727,7 +736,8 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\atold_ns\x18T \x01(\x03R\x06toldNs\x12+\n" +
 	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\x12&\n" +
 	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x19\n" +
-	"\arequest\x18\x97\x01 \x01(\x06R\arequest\"s\n" +
+	"\arequest\x18\x97\x01 \x01(\x06R\arequest\x124\n" +
+	"\x16shortened_wait_unix_ns\x18\xaa\x01 \x01(\x03R\x13shortenedWaitUnixNs\"s\n" +
 	"\x06Ending\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
 	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\x12\x16\n" +

@@ -56,7 +56,7 @@ type Table struct {
 	forks      forkCounts
 	debt       debt
 	// told has when each file call was last told of marks, and is not saved.
-	told map[uint64]int64
+	told map[uint64]telling
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
 	// disconnects counts the jails that it has outlasted.
@@ -148,7 +148,7 @@ func (c *command) running() bool { return c.Exit == nil && c.Ending == nil }
 // open reports whether the command runs, or something that it left behind holds its output.
 func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || c.Stderr.Stream != 0 }
 
-// NewTable returns one that is held until Connect. It takes saved, which may be nil. A child forgets the keys.
+// NewTable returns one that is held until Connect. It takes saved, which may be nil. A child takes none of the keys for its own.
 func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
@@ -157,7 +157,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	if t.agedAt = t.now(); !child && saved != nil {
 		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs
 	} else {
-		t.keys = saved.ShellKeys()
+		t.keys = saved.KeysFor(cfg.ID)
 	}
 	for _, state := range saved.GetCommands() {
 		state.Keyed = state.Keyed && !child

@@ -46,7 +46,7 @@ func (c *Calls) ReadFile(ctx context.Context, req *api.ReadFileRequest, send fun
 	var left uint64
 	defer func() { _ = f.Close() }()
 	err := c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) (err error) {
-		if err := c.Sandbox.TellOfMarks("read", name, req.AcceptInterrupted); err != nil {
+		if err := c.Sandbox.TellOfMarks("read", name, req.Target.GetKey(), req.AcceptInterrupted); err != nil {
 			return err
 		}
 		if f, err = root.openRegular(name, unix.O_RDONLY); err != nil {
@@ -145,7 +145,7 @@ func (c *Calls) showReaders(ctx context.Context, f *os.File) error {
 func (c *Calls) Stat(ctx context.Context, req *api.PathRequest) (*api.StatResponse, error) {
 	res := &api.StatResponse{}
 	return res, c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), unix.O_NOFOLLOW, func(root Root, name string) error {
-		if err := c.Sandbox.TellOfMarks("stat", name, req.AcceptInterrupted); err != nil {
+		if err := c.Sandbox.TellOfMarks("stat", name, req.Target.GetKey(), req.AcceptInterrupted); err != nil {
 			return err
 		}
 		fd, err := root.open(name, unix.O_PATH|unix.O_NOFOLLOW, 0)

@@ -32,7 +32,7 @@ type Sandbox interface {
 	// The rest are called from within Call.
 
 	// TellOfMarks fails if the caller has yet to learn that a background job may have been harmed.
-	TellOfMarks(kind, path string, accepted bool) error
+	TellOfMarks(kind, path, key string, accepted bool) error
 	// NoteFailure and FailureOf keep a number for the key of a call that has failed.
 	NoteFailure(key string, how uint64)
 	FailureOf(key string) (how uint64, failed bool)

@@ -50,7 +50,7 @@ func (c *Calls) ListDir(ctx context.Context, req *api.PathRequest) (*api.ListDir
 	var fd int
 	defer func() { _ = dir.Close() }()
 	err := c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) (err error) {
-		if err := c.Sandbox.TellOfMarks("list", name, req.AcceptInterrupted); err != nil {
+		if err := c.Sandbox.TellOfMarks("list", name, req.Target.GetKey(), req.AcceptInterrupted); err != nil {
 			return err
 		}
 		if fd, err = root.open(name, unix.O_RDONLY|unix.O_DIRECTORY, 0); err == nil {

@@ -46,7 +46,7 @@ func (c *Calls) ReadArchive(ctx context.Context, req *api.PathRequest, send func
 	p := &packer{calls: c, out: tar.NewWriter(pieces), firstNames: map[uint64]string{}, account: c.Host.packedNames.Open(), pieceSize: size}
 	defer p.account.Close()
 	err := c.call(ctx, "", api.JoinPath(req.Path, req.RawPath), 0, func(root Root, name string) (err error) {
-		if err := c.Sandbox.TellOfMarks("pack", name, req.AcceptInterrupted); err != nil {
+		if err := c.Sandbox.TellOfMarks("pack", name, req.Target.GetKey(), req.AcceptInterrupted); err != nil {
 			return err
 		}
 		p.top, err = root.resolve(name, 0, new(steps))

@@ -406,7 +406,6 @@ def test_a_stream_has_no_header_of_an_earlier_try(yard, model, moved):
 
 
 @pytest.mark.known
-@pytest.mark.bug("SD-15", "b'failed")
 def test_the_repeat_of_a_read_is_interrupted_too(yard, model, monkeypatch):
     box = yard.create(services={"model": OLD})
     box.exec(f"({ASK} -m 5 || echo failed) >/verdict 2>/dev/null &")

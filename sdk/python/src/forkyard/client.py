@@ -18,7 +18,7 @@ from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
 from ._wire import Message, decode, duration, present
 from .errors import ForkyardError, Invalid, NotFound, SandboxLost, Unavailable
-from .grafts import Grafts, encode_grafts
+from .grafts import Grafts, digests_of, encode_grafts
 from .prefetch import AsyncPrefetch, Login, pull
 from .run import AsyncRun
 from .sandbox import AsyncGroup, AsyncSandbox, AsyncSnapshot, Egress, Strings, Uncopied, egress, limits
@@ -173,7 +173,7 @@ class AsyncClient(Uncopied):
             services=encode_services(services),
             saveEvery=duration(save_every),
         )
-        source = present(image=image, count=1, grafts=encode_grafts(files, mounts))
+        source = present(image=image, count=1, grafts=encode_grafts(files, mounts), digests=digests_of(files, mounts))
         return (await self._fork(source, spec, labels, ttl, host, queue, key))[0]
 
     async def pause(

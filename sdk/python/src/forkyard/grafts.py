@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import Protocol
+from typing import Any, Protocol
 
 from ._wire import Message
 from .errors import Invalid
@@ -32,3 +32,11 @@ def encode_grafts(files: Grafts | None, mounts: Grafts | None) -> list[Message] 
             kind = "image" if isinstance(source, Image) else "snapshot"
             grafts.append({"path": path, kind: name, "sourcePath": source_path})
     return grafts or None
+
+
+def digests_of(files: Grafts | None, mounts: Grafts | None, *more: Source) -> dict[str, str] | None:
+    """Returns ForkRequest.digests."""
+    given = [*(files or {}).values(), *(mounts or {}).values(), *more]
+    sources: list[Any] = [value[0] if isinstance(value, tuple) else value for value in given]
+    handles = (getattr(source, "_inner", source) for source in sources)
+    return {handle.id: handle._digest for handle in handles if getattr(handle, "_digest", "")} or None

@@ -17,7 +17,7 @@ from ._transport import new_key, warn_if_untried
 from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
 from .errors import Invalid, SandboxLost, Unavailable
-from .grafts import Grafts, encode_grafts
+from .grafts import Grafts, digests_of, encode_grafts
 from .ports import AsyncForward
 from .services import Services, encode_services
 from .shell import AsyncShell
@@ -313,7 +313,7 @@ class AsyncSandbox(Uncopied):
         labels = {**self._client._run_labels, **(labels or {})}
         answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels or None, ttl=duration(ttl))
         warn_if_untried(self.id, answer)
-        return AsyncSnapshot(self._client, answer["id"])
+        return AsyncSnapshot(self._client, answer["id"], "" if key is None else answer["digest"])
 
     # `force` is off by default: RollbackRequest.force in api/yard.proto says why.
     async def rollback(self, snapshot: AsyncSnapshot | str, *, force: bool = False, key: str | None = None) -> None:
@@ -323,7 +323,8 @@ class AsyncSandbox(Uncopied):
         all the same, and `resume(or_files_only=True)` then gives the snapshot's files.
         A call with the same `key` does nothing more.
         """
-        self._adopt(await self._call("Yard/Rollback", 0, key, snapshot=getattr(snapshot, "id", snapshot), force=force))
+        id, digests = getattr(snapshot, "id", snapshot), digests_of(None, None, snapshot)
+        self._adopt(await self._call("Yard/Rollback", 0, key, snapshot=id, force=force, digests=digests))
 
     # `hold` is off by default: BatchRequest.hold in api/yard.proto says why.
     async def pause(self, *, hold: bool = False, deadline: float | None = None) -> None:
@@ -439,8 +440,9 @@ class AsyncGroup(list[AsyncSandbox]):
 class AsyncSnapshot(Uncopied):
     """A saved state. Leaving `async with` deletes it, which harms no descendant."""
 
-    def __init__(self, client: AsyncClient, id: str) -> None:
+    def __init__(self, client: AsyncClient, id: str, digest: str = "") -> None:
         self.id = id
+        self._digest = digest  # for one with a key, which can give its id out again
         self._client = client
         self._transport = client._transport
 
@@ -448,7 +450,7 @@ class AsyncSnapshot(Uncopied):
         return f"<Snapshot {self.id}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return AsyncSnapshot, (self._client, self.id)
+        return AsyncSnapshot, (self._client, self.id, self._digest)
 
     async def __aenter__(self) -> AsyncSnapshot:
         return self
@@ -501,7 +503,7 @@ class AsyncSnapshot(Uncopied):
         )
         source = present(
             snapshot=self.id, count=n, orFilesOnly=or_files_only or None, grafts=encode_grafts(files, mounts)
-        )
+        ) | present(digests=digests_of(files, mounts, self))
         return await self._client._fork(source, spec, labels, ttl, host, queue, key)
 
     async def info(self) -> SnapshotInfo:

@@ -56,7 +56,7 @@ def test_no_input_is_other_input(box):
 
 def test_a_handle_gets_no_other_state_under_its_id(yard, box):
     """OV-1. The id is changed here, as only a restore or a long wait gives one out again."""
-    old = box.snapshot()
+    old = box.snapshot(key="ready")
     box.write("/later", "")
     later = box.snapshot()
     old._inner.id = later.id

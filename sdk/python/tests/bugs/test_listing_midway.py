@@ -20,7 +20,9 @@ for fd, names, got in listings:
 """
 
 
-@pytest.mark.parametrize("inherited", [pytest.param(False, marks=[pytest.mark.known, pytest.mark.bug("OV-7", "after a fork")]), True])
+@pytest.mark.parametrize(
+    "inherited", [pytest.param(False, marks=[pytest.mark.known, pytest.mark.bug("OV-7", "after a fork")]), True]
+)
 def test_a_listing_gives_each_entry_once_wherever_a_fork_falls(yard, inherited):
     """OV-7."""
     box = yard.create("base", memory_mb=256)

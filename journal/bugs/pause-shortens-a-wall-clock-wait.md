@@ -1,0 +1,15 @@
+# A pause shortened a wait on the wall clock, and that was scored
+
+**Status.** Fixed.
+
+**Ids.** RE-1, RE-7. **Found by** the independent check of 3375b683.
+
+**How it showed.** `multiprocessing.Event.wait(12)` timed out after 2.3 s of its own time, across a pause of 9 s. With a request to a service open, a longer pause was scored too.
+
+**Cause.** Only a time that had passed at the resume counted, and none of a process with such a request.
+
+**Fix.** The command keeps the time, and is `Interrupted` if it runs until then. The exception for requests is gone. Below level 3, a second pause forgets a time that has not come, unless it is still waited for.
+
+**Test.** `test_a_wait_on_the_wall_clock_that_a_pause_has_shortened_is_not_scored`, in `bugs/test_ends_of_commands.py`. For RE-7, `test_a_wall_clock_wait_of_a_process_with_a_request_open_is_not_scored`.
+
+**Cost.** A long command is `Interrupted` even if that wait ended early and well, as nothing shows how it ended.

@@ -1,0 +1,15 @@
+# A snapshot's key gave a state that had been undone
+
+**Status.** Fixed in part.
+
+**Ids.** RD-17. **Found by** the independent check of 81adfa8a.
+
+**How it showed.** After a rollback, `exec(key=K)` ran anew, and `snapshot(key=K)` gave the undone turn's snapshot.
+
+**Cause.** The id comes from the sandbox and the key alone.
+
+**Fix.** A repeat follows the sandbox's line of snapshots back. If that passes the key's by, it is `AlreadyExists`. A generation in the id would take a second snapshot for each key that is replayed, of a later state.
+
+**Test.** `test_a_key_gives_no_snapshot_of_what_was_undone`, in `bugs/test_keys_and_branches.py`.
+
+**Cost.** After a rollback or a loss, a repeat reads each snapshot that is newer.
