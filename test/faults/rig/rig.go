@@ -48,6 +48,8 @@ type Rig struct {
 
 	repo, etcdURL string
 	groups        cgroups
+	// founding says that the bucket may hold an earlier cluster.
+	founding bool
 }
 
 func must(err error) {
@@ -148,6 +150,9 @@ func (r *Rig) Boot(n *Node) {
 	args := []string{r.Binary, n.role, "--insecure", "--etcd", r.etcdURL, "--listen", n.Address + ":7780"}
 	if n.role != "gateway" {
 		args = append(args, "--name", n.Name, "--advertise", n.Address+":7780", "--store", r.StoreURL)
+	}
+	if n.role == "janitor" && r.founding {
+		args = append(args, "--new-cluster")
 	}
 	if n.role == "host" {
 		args = append(args, "--dir", filepath.Join(r.disk(n), "data"), "--memory", fmt.Sprint(HostMiB, "MiB"), "--cache", "512MiB", "--processes", "1024")
@@ -250,7 +255,9 @@ func (r *Rig) Found() {
 		run(r.on(n, r.deploy(n, "create")...)...)
 	}
 	r.await(r.Etcd[0])
+	r.founding = true
 	r.Replace()
+	r.founding = false
 	run("env", "FORKYARD_URL="+r.url(), r.Binary, "image", "import", "base")
 }
 
