@@ -38,6 +38,8 @@ type Options struct {
 	OrFilesOnly bool
 	// BuildStep is as in api.ForkRequest, and only for the image builder.
 	BuildStep bool
+	// OnlyIf is as in api.ForkRequest.
+	OnlyIf *api.Image
 }
 
 // only returns the one optional argument of a call.
@@ -75,7 +77,7 @@ func (s *Snapshot) Fork(ctx context.Context, n int, options ...Options) ([]*Sand
 func (c *Client) fork(ctx context.Context, req *api.ForkRequest, o Options) ([]*Sandbox, error) {
 	req.Key, req.Spec, req.Labels, req.Host, req.Grafts = cmp.Or(o.Key, NewKey()), o.Spec, o.Labels, o.Host, o.Grafts
 	req.Ttl, req.Queue, req.OrFilesOnly = duration(o.TTL), duration(o.Queue), o.OrFilesOnly
-	req.OwnKey, req.BuildStep = o.Key != "", o.BuildStep
+	req.OwnKey, req.BuildStep, req.OnlyIf = o.Key != "", o.BuildStep, o.OnlyIf
 	var res *api.ForkResponse
 	undecided := false
 	err := c.retry(ctx, func(func()) (err error) {

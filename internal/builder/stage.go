@@ -94,7 +94,9 @@ func (s *stage) apply(ctx context.Context, command instructions.Command) error {
 	case *instructions.HealthCheckCommand:
 		h := c.Health
 		image.SetHealthCheck(s.startup, v1.HealthConfig{Test: h.Test, Interval: h.Interval, Timeout: h.Timeout, StartPeriod: h.StartPeriod, Retries: h.Retries})
-	case *instructions.LabelCommand, *instructions.MaintainerCommand, *instructions.ExposeCommand, *instructions.StopSignalCommand:
+	case *instructions.StopSignalCommand:
+		s.startup.StopSignal = c.Signal
+	case *instructions.LabelCommand, *instructions.MaintainerCommand, *instructions.ExposeCommand:
 		// These change nothing that a program can see.
 	default:
 		return unsupported(strings.ToUpper(command.Name()))

@@ -60,6 +60,7 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 		checkDuration("ttl", req.Ttl, maxTTL), checkDuration("queue", req.Queue, maxQueue)); err != nil {
 		return nil, err
 	}
+	g.keepToLevel(req.Spec)
 	timing := &api.Timing{}
 	deadline := time.Now().Add(req.Queue.AsDuration())
 	for {
@@ -169,7 +170,10 @@ func lap(since *time.Time) int64 {
 
 func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, error) {
 	if name := req.GetImage(); name != "" {
-		image, err := g.imageToStart(ctx, name)
+		image, err := g.imageIf(ctx, name, req.OnlyIf)
+		if api.KindOf(err) == api.NotFound {
+			image, err = g.imageToStart(ctx, name)
+		}
 		if err != nil {
 			return source{}, err
 		}

@@ -7,14 +7,16 @@ import (
 	"io"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // DeleteImage implements Yard.
 func (g *Gateway) DeleteImage(ctx context.Context, req *api.GetRequest) (*api.Empty, error) {
-	return g.delete(ctx, "image", req, func() (ledger.Record, error) { return g.image(ctx, req.Id) })
+	return g.delete(ctx, "image", req, func() (ledger.Record, error) { return g.imageIf(ctx, req.Id, req.OnlyIf) })
 }
 
 func (g *Gateway) image(ctx context.Context, name string) (*ledger.Image, error) {
@@ -23,6 +25,16 @@ func (g *Gateway) image(ctx context.Context, name string) (*ledger.Image, error)
 	}
 	record, err := g.ledger.GetImage(ctx, name)
 	return record, orNotFound(err, "image", name)
+}
+
+// imageIf is image for a call with an only_if, which may be nil. The call's commit is guarded by the record.
+func (g *Gateway) imageIf(ctx context.Context, name string, meant *api.Image) (*ledger.Image, error) {
+	record, err := g.image(ctx, name)
+	if meant != nil && (api.KindOf(err) == api.NotFound ||
+		err == nil && (record.Root.Digest().String() != meant.Digest || !proto.Equal(record.SpecToStart(), meant.Spec))) {
+		return nil, api.Renamed(name)
+	}
+	return record, err
 }
 
 // GetImage implements Yard.
@@ -58,6 +70,9 @@ func (g *Gateway) putImage(ctx context.Context, name, key string, try func(once 
 
 // NameImage implements Yard.
 func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*api.Image, error) {
+	if len(req.Origin) > maxLabelSize {
+		return nil, invalid("an origin has at most %d bytes", maxLabelSize)
+	}
 	return g.putImage(ctx, req.Name, req.Key, func(once string) (*api.Image, error) { return g.nameImage(ctx, req, once) })
 }
 
@@ -79,7 +94,7 @@ func (g *Gateway) nameImage(ctx context.Context, req *api.NameImageRequest, once
 			holder = snap
 			image.Spec, image.LogicalBytes, image.Root, image.Needs, image.Manifest = snap.Spec, snap.LogicalBytes, snap.Root, snap.Needs, ""
 		} else {
-			other, err := g.image(ctx, req.Image)
+			other, err := g.imageIf(ctx, req.Image, req.OnlyIf)
 			if err != nil {
 				return nil, err
 			}
@@ -89,11 +104,20 @@ func (g *Gateway) nameImage(ctx context.Context, req *api.NameImageRequest, once
 			holder = other
 			image.Spec, image.LogicalBytes, image.Root, image.Needs, image.Manifest = other.Spec, other.LogicalBytes, other.Root, other.Needs, other.Manifest
 		}
-		image.Spec = image.SpecToStart()
+		if image.Spec = image.SpecToStart(); req.Origin != "" && image.Spec != nil {
+			image.Spec.Image = req.Origin
+		}
 		err = g.ledger.Commit(ctx, ledger.Commit{Once: once, Answer: &api.Answer{Image: image.API()}, Holders: []ledger.Record{holder}, Put: []ledger.Record{image}})
 		if !errors.Is(err, ledger.ErrConflict) {
 			return image.API(), err
 		}
+	}
+}
+
+// keepToLevel leaves out of a new spec what the cluster's level cannot store.
+func (g *Gateway) keepToLevel(spec *api.Spec) {
+	if startup := spec.GetStartup(); startup != nil && g.ledger.Level() < level.Three {
+		startup.StopSignal = ""
 	}
 }
 
@@ -105,6 +129,7 @@ func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.
 	if err := cmp.Or(checkSpec(in.Msg().Spec), checkManifest(in.Msg().Manifest)); err != nil {
 		return nil, err
 	}
+	g.keepToLevel(in.Msg().Spec)
 	return g.putImage(ctx, in.Msg().Name, in.Msg().Key, func(string) (*api.Image, error) {
 		image, err := g.importOnHost(ctx, in)
 		return image, unlessCut(in, err)

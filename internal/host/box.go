@@ -228,7 +228,7 @@ func startOptions(record *ledger.Sandbox) sandbox.Options {
 	// Only a pause saves a sandbox under no name. Any other state is also its
 	// relatives', and the calls made to it are not theirs.
 	options := sandbox.Options{ID: record.ID, Spec: record.Spec, Child: record.Saved.GetSnapshot() != ""}
-	options.FromImage = isAsItsImage(record)
+	options.FromImage, options.Labels = isAsItsImage(record), record.Labels
 	if saved := record.Saved.GetAt().AsTime(); record.Displaced {
 		options.Displaced = time.Since(saved)
 	} else if record.AskedAt.After(saved) {

@@ -303,6 +303,7 @@ func specOf(img v1.Image) (*api.Spec, error) {
 	spec := plainSpec()
 	spec.User, spec.Workdir = file.Config.User, file.Config.WorkingDir
 	spec.Startup = &api.Startup{Entrypoint: file.Config.Entrypoint, Cmd: file.Config.Cmd, Shell: file.Config.Shell, HasOnBuild: len(file.Config.OnBuild) > 0}
+	spec.Startup.StopSignal = file.Config.StopSignal
 	if check := file.Config.Healthcheck; check != nil {
 		SetHealthCheck(spec.Startup, *check)
 	}

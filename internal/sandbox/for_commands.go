@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
@@ -16,7 +17,7 @@ import (
 func (s *Sandbox) Commands() *command.Table { return s.commands }
 
 func (s *Sandbox) newTable(saved *command.CommandTable, child bool) *command.Table {
-	cfg := command.Config{Sandbox: forCommands{s}, ID: s.id, Spec: s.spec, Limits: s.limits, Stalls: s.stalls, Life: s.life}
+	cfg := command.Config{Sandbox: forCommands{s}, ID: s.id, Spec: s.spec, Limits: s.limits, LevelThree: s.level >= level.Three, Stalls: s.stalls, Life: s.life}
 	return s.rt.commands.NewTable(cfg, saved, child)
 }
 
@@ -39,6 +40,14 @@ func (s forCommands) LoseTo(cause error)  { s.loseTo(cause) }
 func (s forCommands) CPUTime() time.Duration { return s.Resources.CPUTime() }
 
 func (s forCommands) Inherited() int64 { return s.Disks.tree.DataBytes() + s.inheritedMemory }
+
+// DiskIsFull allows for a file system that refuses writes a little before its last block is used.
+func (s forCommands) DiskIsFull() bool {
+	s.mu.Lock()
+	d := s.Disks.main
+	s.mu.Unlock()
+	return d != nil && d.Used() >= diskBytes(s.limits)/100*99
+}
 
 func (s forCommands) LookUpUser(name string) (files.User, error) {
 	return s.Disks.rootFS().LookUpUser(name)

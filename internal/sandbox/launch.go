@@ -22,6 +22,8 @@ type launcher struct {
 	ran     bool // its programs have been let go
 	// beforeRunning is as in Options, until it has been called.
 	beforeRunning func() error
+	// replaced, if set, says which sessions of its first state must never run.
+	replaced func(session uint64) bool
 }
 
 // launch makes the sandbox resident, with the processes of image if there is one.
@@ -206,6 +208,7 @@ func (l *launcher) restore(ctx context.Context, r *run, image *process.Image, op
 		if err := l.mayRun(); err != nil {
 			return err
 		}
+		l.killReplaced(r)
 		return group.SetProcesses(limit)
 	}
 	began, failedReads := time.Now(), s.rt.cfg.Chunks.Stats().StoreFailures

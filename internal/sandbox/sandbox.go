@@ -226,6 +226,7 @@ func (s *Sandbox) Usage() *api.Usage {
 	usage := &api.Usage{Parked: r == nil, CpuUs: s.Resources.cpuMicros, Warnings: s.warnings}
 	s.mu.Unlock()
 	usage.Held = s.stalls.Reason()
+	usage.OomKills, usage.RefusedForks = s.commands.LimitsMet()
 	usage.Warnings = slices.Concat(usage.Warnings, s.services.Troubles())
 	if d != nil {
 		usage.DiskBytes = uint64(d.Used())

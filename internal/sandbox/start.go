@@ -31,6 +31,8 @@ type Options struct {
 	FilesOnly bool
 	// FromImage is set if the state is an image's.
 	FromImage bool
+	// Labels are its record's.
+	Labels map[string]string
 	// Displaced is for how long it has been paused with no client having asked for that.
 	Displaced time.Duration
 	// Bequeath, if set, is given what CaptureRemains needs.
@@ -154,7 +156,7 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 	s.Disks = Disks{sandbox: s, tree: manifest.Files, topBitInodes: state.TopBitInodes && len(state.Processes) > 0, will: newWill(root, opts)}
 	s.Resources = Resources{sandbox: s}
 	s.Scratch = Scratch{sandbox: s, origin: root.Packs}
-	s.launcher = launcher{sandbox: s, beforeRunning: opts.BeforeRunning}
+	s.launcher = launcher{sandbox: s, beforeRunning: opts.BeforeRunning, replaced: replacedSessions(state, opts)}
 	s.captures = captures{sandbox: s}
 	s.parking = parking{sandbox: s, waking: semaphore.NewWeighted(1)}
 	s.trials = trials{sandbox: s}

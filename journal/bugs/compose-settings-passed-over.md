@@ -6,8 +6,8 @@
 
 **Cause.** Three settings were listed as harmless, and `download` took `.` for a step down.
 
-**Fix.** `tty` and `stdin_open` are honoured. `restart` is refused by name, unless the container only idles. `download` passes over `.` and empty parts.
+**Fix.** `tty` and `stdin_open` are honoured. `restart` is refused by name, unless the container only idles. `download` passes over `.` and empty parts, and keeps hard links by `FileInfo.identity`.
 
-**Cost.** A task with `restart` and a server no longer runs. Hard links still arrive as copies, and absolute links are still left out.
+**Cost.** A task with `restart` and a server no longer runs. Absolute links are still left out, as they would lead to the trainer's own files.
 
 **Test.** `test_a_container_has_its_console` and `test_compose`, in `test_inspect.py`, and `test_a_link_that_stays_inside_is_kept_however_it_is_spelt`, in `test_download.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** A reset is the only sign of a cut stream, and through Python's `ssl` it looks like the end. The gateway that is then asked knows nothing of the cut.
 
-**Fix.** None yet. The host would have to keep a receipt for each stream that a gateway has finished, and an inspection with none be an error.
+**Fix.** For docker-py under TLS, a gateway leaves a receipt in the sandbox before it ends an exec's stream. An inspection that finds neither that nor a reader is an error.
 
-**Test.** `test_under_tls_a_cut_exec_is_an_error`, in `bugs/test_open_in_connectors.py`, which is expected to fail.
+**Cost.** One more call for each such exec. The error comes after 20 s, as a live gateway may be on its way back to the command.
+
+**Test.** `test_under_tls_a_cut_exec_is_an_error`, in `bugs/test_open_in_connectors.py`.

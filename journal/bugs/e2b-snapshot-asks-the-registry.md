@@ -6,6 +6,6 @@
 
 **Cause.** `sourcesOf` tries a name as an image first, which pulls, and goes on only after `NotFound`.
 
-**Fix.** None yet. The snapshot should be looked for before any pull.
+**Fix.** A name that has the form of a snapshot's id, and is no image of the cluster, is tried as a snapshot first.
 
-**Test.** `test_a_snapshot_is_started_through_e2b_with_no_registry`, in `bugs/test_open_in_connectors.py`, which is expected to fail.
+**Test.** `test_a_snapshot_is_started_through_e2b_with_no_registry`, in `bugs/test_open_in_connectors.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It notes how long both were at each change from one to the other, and sends them in that order. Beyond 1,024 changes it merges those in the middle, as markers stand near the ends.
 
-**Cost.** Up to 24 KiB a command, which counts among the host's results. The order is not saved, as that needs a new field: what was written before a pause and is read after it comes as standard output first.
+**Cost.** Up to 24 KiB a command, which counts among the host's results. The order is saved from level 3 on, up to 16,384 changes in a sandbox.
 
-**Test.** `test_the_two_outputs_keep_their_order`, in `test_docker.py`.
+**Test.** `test_the_two_outputs_keep_their_order`, in `test_docker.py`, and `test_the_two_outputs_keep_their_order_through_a_pause`.

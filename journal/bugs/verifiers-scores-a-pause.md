@@ -8,6 +8,6 @@
 
 **Fix.** The backend finds its rollout among verifiers' live ones, and fails it: when it learns of the fault after a cancelled call, and at the teardown for a timeout between calls or a fault that somebody has caught. A grader's own sandbox fails the rollout that it was made for.
 
-**Cost.** It relies on `restore.LIVE` and `Rollout.fail`. In a borrowed runtime, a timeout between two calls is not checked.
+**Cost.** It relies on `restore.LIVE` and `Rollout.fail`. A borrowed runtime has no teardown, so there it wraps `Rollout.close`.
 
-**Test.** `test_a_timeout_is_scored_only_without_a_pause`, in `test_verifiers.py`.
+**Test.** `test_a_timeout_is_scored_only_without_a_pause` and `test_in_a_borrowed_runtime_a_timeout_between_calls_is_scored_only_without_a_pause`, in `test_verifiers.py`.

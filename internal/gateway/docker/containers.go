@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"slices"
@@ -20,7 +22,7 @@ import (
 
 // A container's own labels are its sandbox's too, beside these.
 const (
-	labelMark     = "forkyard.docker"
+	labelMark     = api.DockerMark
 	labelName     = labelMark + ".name"
 	labelSettings = labelMark + ".settings"
 )
@@ -38,6 +40,7 @@ type settings struct {
 	StopSignal                            string    `json:",omitzero"`
 	StopTimeout                           *int      `json:",omitzero"`
 	Memory                                int64     `json:",omitzero"`
+	PidsLimit                             int32     `json:",omitzero"`
 	ConsoleSize                           [2]uint32 `json:",omitzero"`
 }
 
@@ -49,6 +52,8 @@ type container struct {
 	record *api.Sandbox
 	// ended says that this gateway has seen to the end of its main command.
 	ended atomic.Bool
+	// delivered says that this gateway has given the CLI all of its output.
+	delivered atomic.Bool
 }
 
 func (h *Handler) containerOf(record *api.Sandbox) *container {
@@ -150,51 +155,77 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	if _, err := parseSignal(cmp.Or(req.StopSignal, "TERM")); err != nil {
 		return err
 	}
-	image, err := h.findImage(r.Context(), req.Image)
-	if err != nil {
-		return err
+	// Each looks for a namesake once it exists itself, so two cannot both keep a name. If both give way, the last to go finds it free.
+	ctx := r.Context()
+	for {
+		if err := h.checkName(ctx, name, ""); err != nil {
+			return err
+		}
+		var box *client.Sandbox
+		err := h.withImage(ctx, req.Image, func(image *api.Image) (err error) {
+			box, err = h.fork(ctx, req, name, image)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		err = h.checkName(ctx, name, box.ID)
+		_, contested := errors.AsType[statusError](err)
+		if err == nil {
+			err = h.furnish(ctx, box, req.WorkingDir)
+		}
+		if err == nil {
+			if req.HostConfig.AutoRemove {
+				h.sweeping.Do(func() { go h.sweep() })
+			}
+			return reply(w, http.StatusCreated, object{"Id": box.ID, "Warnings": []string{}})
+		}
+		if box.Destroy(h.life) != nil || !contested {
+			return err
+		}
+		time.Sleep(rand.N(contestPause))
 	}
+}
+
+// contestPause is the most by which creates that want one name are spread out.
+const contestPause = 200 * time.Millisecond
+
+// checkName fails if another container than self has the name.
+func (h *Handler) checkName(ctx context.Context, name, self string) error {
+	if name == "" {
+		return nil
+	}
+	all, err := h.named(ctx, name)
+	for _, other := range all {
+		if other.ID != self {
+			return conflict("Conflict. The container name %q is already in use by container %q.", "/"+name, other.ID)
+		}
+	}
+	return err
+}
+
+func (h *Handler) fork(ctx context.Context, req createRequest, name string, image *api.Image) (*client.Sandbox, error) {
 	spec, err := req.spec(image.Spec)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	host := req.HostConfig
 	encoded, _ := json.Marshal(settings{
 		Image: req.Image, ImageID: imageID(image), Tty: req.Tty, OpenStdin: req.OpenStdin, StdinOnce: req.StdinOnce,
-		StopSignal: req.StopSignal, StopTimeout: req.StopTimeout, Init: req.HostConfig.Init,
-		AutoRemove: req.HostConfig.AutoRemove, Memory: req.HostConfig.Memory, ConsoleSize: req.HostConfig.ConsoleSize,
+		StopSignal: spec.Startup.StopSignal, StopTimeout: req.StopTimeout, Init: host.Init,
+		AutoRemove: host.AutoRemove, Memory: host.Memory, PidsLimit: host.PidsLimit, ConsoleSize: host.ConsoleSize,
 	})
 	labels := map[string]string{}
 	maps.Copy(labels, req.Labels)
 	labels[labelMark], labels[labelName], labels[labelSettings] = "1", name, string(encoded)
-
-	box, err := h.yard.Create(r.Context(), image.Name, client.Options{Spec: spec, Labels: labels, Queue: queueFor})
-	if err != nil {
-		return err
+	if strings.HasSuffix(image.Spec.GetImage(), afterExit) {
+		labels[api.DockerFresh] = "1"
 	}
-	if err := h.furnish(r.Context(), box, name, req.WorkingDir); err != nil {
-		_ = box.Destroy(h.life)
-		return err
-	}
-	if req.HostConfig.AutoRemove {
-		h.sweeping.Do(func() { go h.sweep() })
-	}
-	return reply(w, http.StatusCreated, object{"Id": box.ID, "Warnings": []string{}})
+	return h.yard.Create(ctx, image.Name, client.Options{Spec: spec, Labels: labels, Queue: queueFor, OnlyIf: image})
 }
 
 // furnish makes a new sandbox ready to be started.
-func (h *Handler) furnish(ctx context.Context, box *client.Sandbox, name, workdir string) error {
-	// Each looks for a namesake only once it exists itself, so two cannot both keep a name.
-	if name != "" {
-		all, err := h.named(ctx, name)
-		if err != nil {
-			return err
-		}
-		for _, other := range all {
-			if other.ID != box.ID {
-				return conflict("Conflict. The container name %q is already in use by container %q.", "/"+name, other.ID)
-			}
-		}
-	}
+func (h *Handler) furnish(ctx context.Context, box *client.Sandbox, workdir string) error {
 	if workdir != "" {
 		if _, err := box.Stat(ctx, workdir); err != nil {
 			if err := box.MakeDir(ctx, workdir); err != nil {
@@ -202,7 +233,7 @@ func (h *Handler) furnish(ctx context.Context, box *client.Sandbox, name, workdi
 			}
 		}
 	}
-	// An image that was committed brings its main process, whose place the new one takes.
+	// The main process of a committed image must be gone before the new one starts. Its host has killed it, unless that is of an earlier release.
 	return killCommands(ctx, h.yard, box, func(command *api.CommandInfo) bool { return command.Tag == labelMark })
 }
 

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -46,18 +47,21 @@ type Handler struct {
 	// Those for unheardFault are also there by container.
 	longExecs *otter.Cache[string, []byte]
 	ends      *otter.Cache[string, end]
-	// imageNames has the names of listed images by id, as docker-py goes on to ask for each.
-	imageNames *otter.Cache[string, string]
-	sweeping   sync.Once
+	// sightings are by the ids of images.
+	sightings *otter.Cache[string, sighting]
+	// streaming has the keys of the execs that this gateway will leave a receipt for.
+	streaming sync.Map
+	waking    singleflight.Group
+	sweeping  sync.Once
 }
 
 // New returns a Handler that works until ctx ends. The client must not accept interrupted commands. With no keys, everybody is let in.
 func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 	h := &Handler{
 		life: ctx, yard: yard, seals: newSeals(keys), routes: http.NewServeMux(),
-		known:      otter.Must(&otter.Options[string, *container]{MaximumSize: 4096}),
-		imageNames: otter.Must(&otter.Options[string, string]{MaximumSize: 65536}),
-		ends:       otter.Must(&otter.Options[string, end]{MaximumSize: 65536}),
+		known:     otter.Must(&otter.Options[string, *container]{MaximumSize: 4096}),
+		sightings: otter.Must(&otter.Options[string, sighting]{MaximumSize: 65536, ExpiryCalculator: otter.ExpiryWriting[string, sighting](time.Minute)}),
+		ends:      otter.Must(&otter.Options[string, end]{MaximumSize: 65536}),
 		longExecs: otter.Must(&otter.Options[string, []byte]{
 			MaximumWeight: 64 << 20, Weigher: func(_ string, encoded []byte) uint32 { return uint32(len(encoded)) },
 		}),
@@ -81,7 +85,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 		{"POST /containers/{id}/stop", h.unpausing(h.stop), "t signal"},
 		{"POST /containers/{id}/kill", h.unpausing(h.kill), "signal"},
 		{"POST /containers/{id}/wait", h.on(h.wait), "condition"},
-		{"POST /containers/{id}/pause", h.unlessPaused(pause), ""},
+		{"POST /containers/{id}/pause", h.unlessPaused(h.pause), ""},
 		{"POST /containers/{id}/unpause", h.on(h.unpause), ""},
 		{"DELETE /containers/{id}", h.on(h.remove), "force v"},
 		{"POST /containers/{id}/attach", h.unlessPaused(h.attach), "logs stream stdin stdout stderr"},
@@ -96,7 +100,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 		{"POST /commit", h.commit, "container repo tag pause"},
 		{"POST /images/create", h.pull, "fromImage tag platform"},
 		{"GET /images/json", h.listImages, "all only_ids filters"},
-		{"GET /images/{name...}", h.onImage("/json", h.inspectImage), ""},
+		{"GET /images/{name...}", h.inspectImage, ""},
 		{"POST /images/{name...}", h.onImage("/tag", h.tagImage), "repo tag force"},
 		{"DELETE /images/{name...}", h.onImage("", h.removeImage), "force noprune"},
 	} {

@@ -22,7 +22,7 @@ const maxRequestInID = 4 << 10
 
 type execution struct {
 	*container
-	// outputs has "o" and "e" for those that are attached.
+	// outputs has "o" and "e" for those that are attached, and "r" if its stream needs a receipt.
 	key, outputs string
 	request      []byte
 }
@@ -100,6 +100,9 @@ func (h *Handler) createExec(w http.ResponseWriter, r *http.Request, c *containe
 	if req.AttachStderr {
 		outputs += "e"
 	}
+	if outputs != "" && r.TLS != nil && isDockerPy(r) {
+		outputs += "r"
+	}
 	if len(encoded) > maxRequestInID {
 		h.longExecs.Set(key, encoded)
 		encoded = nil
@@ -145,8 +148,20 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 		Target: &api.Target{Key: e.key}, Background: start.Detach, MaxOutput: anyOutput, Unlogged: given.Unlogged,
 		Argv: given.Argv, Env: given.Env, User: given.User, Workdir: given.Workdir, KeepStdin: given.KeepStdin && !start.Detach, Pty: given.Pty,
 	}
+	if strings.Contains(strings.Join(req.Argv, " "), "kill") {
+		req.Tag = api.DockerKiller
+	}
+	ctx := context.WithoutCancel(r.Context()) // the end of the client's input would cancel it
+	confirm := func() error { return nil }
+	if strings.Contains(e.outputs, "r") {
+		h.streaming.Store(e.key, true)
+		defer h.streaming.Delete(e.key)
+		confirm = func() error { return e.receipt(ctx, e.receiptKey(), api.DeliveredNote) }
+	}
 	if start.Detach {
 		if _, err := e.Exec(r.Context(), req, client.Output{}); err != nil {
+			return err
+		} else if err := confirm(); err != nil {
 			return err
 		}
 		return reply(w, http.StatusOK, nil)
@@ -159,7 +174,6 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 	if r.ProtoMajor != 1 {
 		return errNoHijack
 	}
-	ctx := context.WithoutCancel(r.Context()) // the end of the client's input would cancel it
 	out := output(s, start.Tty, strings.Contains(e.outputs, "o"), strings.Contains(e.outputs, "e"))
 	out.Leaves = true
 	out.Started = func(*api.Started) {
@@ -183,6 +197,9 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 		go s.feed(nil)
 		_, _ = io.WriteString(out.Stdout, api.FailureOf(err).Message+"\n")
 	}
+	if ended.fault == nil || s.broken {
+		ended.fault = cmp.Or(ended.fault, confirm())
+	}
 	if h.ends.Set(e.key, ended); ended.fault != nil && !s.broken && isDockerPy(r) {
 		h.ends.Set(e.ID, ended)
 	}
@@ -197,7 +214,7 @@ const keyLife = 10 * time.Minute
 func (e execution) hasYetToStart(r *http.Request) bool {
 	stamp, _, _ := strings.Cut(e.key, "-")
 	created, err := strconv.ParseInt(stamp, 36, 64)
-	return err == nil && time.Since(time.Unix(created, 0)) < keyLife && !strings.HasPrefix(r.UserAgent(), "Docker-Client")
+	return err == nil && time.Since(time.Unix(created, 0)) < keyLife && !isCLI(r)
 }
 
 func (h *Handler) inspectExec(w http.ResponseWriter, r *http.Request, e execution) error {
@@ -208,12 +225,17 @@ func (h *Handler) inspectExec(w http.ResponseWriter, r *http.Request, e executio
 		if err != nil {
 			return err
 		}
-		if running != nil {
-			answer["Running"], answer["Pid"] = true, running.Pid
+		if running == nil {
+			ended = e.await(r.Context(), e.key)
+		}
+		if api.KindOf(ended.fault) == api.NotFound && e.hasYetToStart(r) {
 			return reply(w, http.StatusOK, answer)
 		}
-		ended = e.await(r.Context(), e.key)
-		if api.KindOf(ended.fault) == api.NotFound && e.hasYetToStart(r) {
+		if ended.fault == nil && strings.Contains(e.outputs, "r") {
+			ended.fault = h.checkDelivery(r.Context(), e)
+		}
+		if running != nil && ended.fault == nil {
+			answer["Running"], answer["Pid"] = true, running.Pid
 			return reply(w, http.StatusOK, answer)
 		}
 	}

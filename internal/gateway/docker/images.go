@@ -37,9 +37,15 @@ func reference(r *http.Request, parameter string) string {
 	return builder.ShortName(name)
 }
 
+// The origin of a committed image is in its Spec.Image, where no name has a space. It tells apart two commits of one state.
+const committed, afterExit = "commit ", " after its exit"
+
 // imageID covers the settings as well as the files, as Docker's does.
 func imageID(image *api.Image) string {
 	settings, _ := json.Marshal(describeSpec(image.Spec))
+	if origin := image.Spec.GetImage(); strings.HasPrefix(origin, committed) {
+		settings = append(settings, origin...)
+	}
 	return fmt.Sprintf("sha256:%x", sha256.Sum256(append(settings, image.Digest...)))
 }
 
@@ -47,11 +53,6 @@ var idPattern = regexp.MustCompile(`^(?:sha256:)?([0-9a-f]{10,64})$`)
 
 // findImage takes any spelling of a name, or the beginning of an id.
 func (h *Handler) findImage(ctx context.Context, what string) (*api.Image, error) {
-	if name, ok := h.imageNames.GetIfPresent(what); ok {
-		if image, err := client.Call(ctx, h.yard, h.yard.Yard.GetImage, &api.GetRequest{Id: name}); err == nil && imageID(image) == what {
-			return image, nil
-		}
-	}
 	found, err := builder.Namesakes(ctx, h.yard, what)
 	if err == nil && len(found) == 0 {
 		found, err = h.withID(ctx, what)
@@ -72,6 +73,19 @@ func (h *Handler) withID(ctx context.Context, what string) ([]*api.Image, error)
 	return slices.DeleteFunc(all.GetImages(), func(image *api.Image) bool { return !strings.HasPrefix(imageID(image), "sha256:"+id[1]) }), err
 }
 
+// withImage calls use again if it finds that a name has meanwhile gone to another image.
+func (h *Handler) withImage(ctx context.Context, what string, use func(*api.Image) error) error {
+	for {
+		image, err := h.findImage(ctx, what)
+		if err == nil {
+			err = use(image)
+		}
+		if !api.IsRenamed(err) {
+			return err
+		}
+	}
+}
+
 // onImage finds the image that a request's path names before its verb.
 func (h *Handler) onImage(verb string, serve func(http.ResponseWriter, *http.Request, *api.Image) error) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) error {
@@ -79,37 +93,59 @@ func (h *Handler) onImage(verb string, serve func(http.ResponseWriter, *http.Req
 		if !ok {
 			return noSuchCall(w, r)
 		}
-		image, err := h.findImage(r.Context(), name)
-		if err != nil {
-			return err
-		}
-		return serve(w, r, image)
+		return h.withImage(r.Context(), name, func(image *api.Image) error { return serve(w, r, image) })
 	}
 }
 
-func describeImage(image *api.Image, created any) object {
+// describeImage takes an image under each of its names.
+func describeImage(names []*api.Image, created any) object {
 	tags, digests := []string{}, []string{}
-	if name := builder.WithTag(builder.ShortName(image.Name)); strings.Contains(name, "@") {
-		digests = append(digests, name)
-	} else if !strings.HasPrefix(name, untagged) {
-		tags = append(tags, name)
+	for _, image := range names {
+		if name := builder.WithTag(builder.ShortName(image.Name)); strings.Contains(name, "@") {
+			digests = append(slices.DeleteFunc(digests, func(other string) bool { return other == name }), name)
+		} else if !isUntagged(image) && !slices.Contains(tags, name) {
+			tags = append(tags, name)
+		}
 	}
 	return object{
-		"Id": imageID(image), "RepoTags": tags, "RepoDigests": digests, "Created": created, "Size": image.LogicalBytes,
-		"Os": "linux", "Architecture": "amd64", "Config": describeSpec(image.Spec),
+		"Id": imageID(names[0]), "RepoTags": tags, "RepoDigests": digests, "Created": created, "Size": names[0].LogicalBytes,
+		"Os": "linux", "Architecture": "amd64", "Config": describeSpec(names[0].Spec),
 	}
 }
 
-func (h *Handler) inspectImage(w http.ResponseWriter, r *http.Request, image *api.Image) error {
-	if isUntagged(image) {
+// A sighting has the names under which one connection has just been shown an image.
+type sighting struct {
+	connection string
+	names      []string
+}
+
+// justListed spares a listing of all images for each one that docker-py goes on to ask for. It returns nil if it cannot.
+func (h *Handler) justListed(r *http.Request, id string) (all []*api.Image) {
+	seen, _ := h.sightings.Invalidate(id)
+	if seen.connection != r.RemoteAddr {
+		return nil
+	}
+	for _, name := range seen.names {
+		image, err := client.Call(r.Context(), h.yard, h.yard.Yard.GetImage, &api.GetRequest{Id: name})
+		if err != nil || imageID(image) != id {
+			return nil
+		}
+		all = append(all, image)
+	}
+	return all
+}
+
+func (h *Handler) inspectImage(w http.ResponseWriter, r *http.Request) error {
+	if all := h.justListed(r, strings.TrimSuffix(r.PathValue("name"), "/json")); all != nil {
+		return reply(w, http.StatusOK, describeImage(all, all[0].Created.AsTime()))
+	}
+	return h.onImage("/json", func(w http.ResponseWriter, r *http.Request, image *api.Image) error {
 		all, err := h.withID(r.Context(), imageID(image))
 		if err != nil {
 			return err
-		} else if tagged := slices.DeleteFunc(all, isUntagged); len(tagged) > 0 {
-			image = tagged[0]
 		}
-	}
-	return reply(w, http.StatusOK, describeImage(image, image.Created.AsTime()))
+		return reply(w, http.StatusOK, describeImage(append(all, image), image.Created.AsTime()))
+	})(w, r)
 }
 
 func (h *Handler) listImages(w http.ResponseWriter, r *http.Request) error {
@@ -121,47 +157,59 @@ func (h *Handler) listImages(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	listed, tagged := []object{}, map[string]bool{}
+	var ids []string
+	byID := map[string][]*api.Image{}
 	for _, image := range all.Images {
-		if !isUntagged(image) {
-			tagged[imageID(image)] = true
+		id := imageID(image)
+		if byID[id] == nil {
+			ids = append(ids, id)
 		}
+		byID[id] = append(byID[id], image)
 	}
-	for _, image := range all.Images {
-		if isUntagged(image) && tagged[imageID(image)] {
-			continue
-		}
-		if f.allow("reference", func(pattern string) bool {
-			if builder.WithTag(pattern) != pattern {
-				pattern += ":*"
+	listed := []object{}
+	for _, id := range ids {
+		seen := sighting{connection: r.RemoteAddr}
+		var shown []*api.Image
+		for _, image := range byID[id] {
+			seen.names = append(seen.names, image.Name)
+			if f.allow("reference", func(pattern string) bool { return matchesReference(pattern, image.Name) }) {
+				shown = append(shown, image)
 			}
-			matches, _ := path.Match(builder.WithTag(builder.ShortName(pattern)), builder.WithTag(builder.ShortName(image.Name)))
-			return matches
-		}) {
-			h.imageNames.Set(imageID(image), image.Name)
-			listed = append(listed, describeImage(image, image.Created.GetSeconds()))
+		}
+		if shown != nil {
+			h.sightings.Set(id, seen)
+			listed = append(listed, describeImage(shown, shown[0].Created.GetSeconds()))
 		}
 	}
 	return reply(w, http.StatusOK, listed)
+}
+
+func matchesReference(pattern, name string) bool {
+	if builder.WithTag(pattern) != pattern {
+		pattern += ":*"
+	}
+	matches, _ := path.Match(builder.WithTag(builder.ShortName(pattern)), builder.WithTag(builder.ShortName(name)))
+	return matches
 }
 
 // keep lets an image outlast its name.
 func (h *Handler) keep(ctx context.Context, image *api.Image) error {
 	all, err := h.withID(ctx, imageID(image))
 	if err == nil && !slices.ContainsFunc(all, isUntagged) {
-		_, err = client.Call(ctx, h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: untagged + client.NewKey(), Image: image.Name})
+		_, err = client.Call(ctx, h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: untagged + client.NewKey(), Image: image.Name, OnlyIf: image})
 	}
 	return err
 }
 
 // tag gives an image another name. One that had that name stays, as under Docker.
 func (h *Handler) tag(ctx context.Context, image *api.Image, name string) error {
+	defer h.sightings.Invalidate(imageID(image))
 	before, err := client.Call(ctx, h.yard, h.yard.Yard.GetImage, &api.GetRequest{Id: name})
 	if err == nil && imageID(before) != imageID(image) {
 		err = h.keep(ctx, before)
 	}
 	if err == nil || api.KindOf(err) == api.NotFound {
-		_, err = client.Call(ctx, h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: name, Image: image.Name})
+		_, err = client.Call(ctx, h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: name, Image: image.Name, OnlyIf: image})
 	}
 	return err
 }
@@ -180,9 +228,14 @@ func (h *Handler) removeImage(w http.ResponseWriter, r *http.Request, image *api
 	if err != nil {
 		return err
 	}
+	if len(doomed) > 0 { // the name may have moved
+		image = doomed[0]
+	}
 	all, err := h.withID(ctx, imageID(image))
 	if err != nil {
 		return err
+	} else if !slices.ContainsFunc(all, func(one *api.Image) bool { return one.Name == image.Name }) {
+		return api.Renamed(image.Name)
 	}
 	tags := map[string]bool{}
 	for _, one := range all {
@@ -191,7 +244,7 @@ func (h *Handler) removeImage(w http.ResponseWriter, r *http.Request, image *api
 		}
 	}
 	if len(tags) <= 1 {
-		doomed = append(all, doomed...)
+		doomed = append(all, slices.DeleteFunc(doomed, func(one *api.Image) bool { return imageID(one) == imageID(image) })...)
 	} else if len(doomed) == 0 {
 		return conflict("unable to delete %s - image is referenced in multiple repositories; give its name", r.PathValue("name"))
 	}
@@ -201,7 +254,7 @@ func (h *Handler) removeImage(w http.ResponseWriter, r *http.Request, image *api
 				return err
 			}
 		}
-		if _, err := client.Call(ctx, h.yard, h.yard.Yard.DeleteImage, &api.GetRequest{Id: one.Name}); err != nil {
+		if _, err := client.Call(ctx, h.yard, h.yard.Yard.DeleteImage, &api.GetRequest{Id: one.Name, OnlyIf: one}); err != nil {
 			return err
 		}
 	}
@@ -241,10 +294,15 @@ func (h *Handler) commit(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(decode(r, &struct{}{}), err); err != nil {
 		return err
 	}
-	if _, err := h.mainEntry(r.Context(), c); err != nil { // one that has ended passes on no processes
+	record, err := c.Get(r.Context())
+	if err != nil {
 		return err
 	}
-	record, err := c.Get(r.Context())
+	entryOf := h.liveEntry // which ends what a container has left running
+	if record.OnHold {
+		entryOf = h.mainEntry
+	}
+	main, err := entryOf(r.Context(), c)
 	if err != nil {
 		return err
 	}
@@ -254,9 +312,13 @@ func (h *Handler) commit(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	image, err := client.Call(r.Context(), h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: untagged + snap.Id, Snapshot: snap.Id})
+	origin := committed + snap.Id
+	if main.GetExit() != nil {
+		origin += afterExit
+	}
+	image, err := client.Call(r.Context(), h.yard, h.yard.Yard.NameImage, &api.NameImageRequest{Name: untagged + snap.Id, Snapshot: snap.Id, Origin: origin})
 	if name := reference(r, "repo"); err == nil && name != "" {
-		err = h.tag(r.Context(), image, name)
+		err = h.withImage(r.Context(), image.Name, func(image *api.Image) error { return h.tag(r.Context(), image, name) })
 	}
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
 )
 
@@ -68,7 +69,7 @@ func (h *Handler) unstarted(ctx context.Context, c *container) (state, error) {
 	s := state{status: created}
 	log, err := h.log(ctx, c)
 	for _, entry := range log.GetEntries() {
-		if entry.Exit == nil && entry.Error != "" && !isNote(entry) {
+		if entry.Exit == nil && entry.Error != "" && !entry.IsNote() {
 			s.code, s.failure = cannotRun(entry.Error), entry.Error
 		}
 	}
@@ -90,10 +91,14 @@ func describeSpec(spec *api.Spec) object {
 	for _, name := range slices.Sorted(maps.Keys(spec.GetEnv())) {
 		env = append(env, name+"="+spec.Env[name])
 	}
-	return object{
+	config := object{
 		"Env": env, "User": spec.GetUser(), "WorkingDir": spec.GetWorkdir(),
 		"Entrypoint": spec.GetStartup().GetEntrypoint(), "Cmd": spec.GetStartup().GetCmd(),
 	}
+	if signal := spec.GetStartup().GetStopSignal(); signal != "" {
+		config["StopSignal"] = signal
+	}
+	return config
 }
 
 func (h *Handler) inspect(w http.ResponseWriter, r *http.Request, c *container) error {
@@ -176,6 +181,15 @@ func (f filters) allowContainer(c *container) bool {
 		})
 }
 
+// carryOn resumes, in the background, a container that has just been listed as paused though nobody asked for that. Its end must come.
+func (h *Handler) carryOn(c *container) {
+	if c.record.Displaced && !c.record.OnHold {
+		h.waking.DoChan(c.ID, func() (any, error) { // the next listing tries again
+			return h.yard.Resume(h.life, client.Batch{Sandboxes: []*client.Sandbox{h.yard.Sandbox(c.ID)}, Queue: queueFor, AsACall: true})
+		})
+	}
+}
+
 // statesAtOnce bounds a listing's calls.
 const statesAtOnce = 32
 
@@ -199,7 +213,9 @@ func (h *Handler) list(w http.ResponseWriter, r *http.Request) error {
 			if api.KindOf(err) == api.NotFound {
 				return nil
 			}
-			states[i] = s
+			if states[i] = s; s.stored {
+				h.carryOn(c)
+			}
 			return err
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -110,6 +111,7 @@ func (h *Handler) logs(w http.ResponseWriter, r *http.Request, c *container) err
 	if err != nil {
 		return err
 	}
+	defer h.keepForReader(c)()
 	w.Header().Set("Content-Type", "application/vnd.docker.raw-stream")
 	to := &flushed{w: w}
 	out := output(to, c.Tty, isOn(r, "stdout"), isOn(r, "stderr"))
@@ -130,21 +132,50 @@ func (h *Handler) attach(w http.ResponseWriter, r *http.Request, c *container) e
 	if err != nil {
 		return err
 	}
+	if r.ProtoMajor != 1 {
+		return errNoHijack
+	}
+	defer h.keepForReader(c)()
+	owed := main == nil && isCLI(r) && isOn(r, "stream") && (isOn(r, "stdout") || isOn(r, "stderr"))
+	if owed {
+		if err := c.receipt(ctx, "", api.AttachNote); err != nil {
+			return err
+		}
+	}
 	s := &stream{}
-	if err := s.hijack(w, r, c.Tty); err != nil {
-		return err
-	}
-	past := isOn(r, "logs") || main == nil
-	if main == nil && isOn(r, "stream") {
-		main, err = h.awaitStart(ctx, c)
-	}
-	if err == nil {
+	open := sync.OnceValue(func() error {
 		var input func([]byte, bool) error
 		if isOn(r, "stdin") && c.OpenStdin {
 			input = c.inputOf(ctx, c.mainKey(), c.StdinOnce && !c.Tty)
 		}
+		if err := s.hijack(w, r, c.Tty); err != nil {
+			return err
+		}
+		if main == nil && isOn(r, "stream") {
+			if main, err = h.awaitStart(ctx, c); err != nil {
+				return err
+			}
+		}
 		go s.feed(input)
-		err = c.copyOutput(ctx, main, output(s, c.Tty, isOn(r, "stdout"), isOn(r, "stderr")), past, isOn(r, "stream"))
+		return nil
+	})
+	// The answer promises all later output, so for a command that runs it waits until the host knows of this reader.
+	past, out := isOn(r, "logs") || main == nil, output(s, c.Tty, isOn(r, "stdout"), isOn(r, "stderr"))
+	out.Started = func(*api.Started) { _ = open() } // its error is kept
+	if main == nil {
+		err = open()
+	}
+	if err == nil {
+		err = c.copyOutput(ctx, main, out, past, isOn(r, "stream"))
+	}
+	if err == nil {
+		err = open()
+	}
+	if s.conn == nil {
+		return err
+	}
+	if err == nil && owed {
+		err = c.confirmDelivery(ctx, s)
 	}
 	s.finish(err)
 	return nil

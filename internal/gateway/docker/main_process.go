@@ -32,13 +32,6 @@ const (
 // mainKey is the id of the container's main command.
 func (c *container) mainKey() string { return "docker-" + c.ID }
 
-// A note is an empty command, by which the log shows any gateway what a client has asked for.
-const signalNote, pauseNote, unpauseNote = ": docker kill", ": docker pause", ": docker unpause"
-
-func isNote(entry *api.LogEntry) bool {
-	return entry.Command == signalNote || entry.Command == pauseNote || entry.Command == unpauseNote
-}
-
 // note runs in the background, as all our own commands do. Whoever hears of a command's end uses up the report of a fault.
 func (c *container) note(ctx context.Context, text string) error {
 	_, err := c.Exec(ctx, &api.ExecRequest{Script: text, Background: true}, client.Output{})
@@ -62,7 +55,7 @@ func (h *Handler) log(ctx context.Context, c *container) (*api.CommandLog, error
 func (h *Handler) mainEntry(ctx context.Context, c *container) (main *api.LogEntry, err error) {
 	log, err := h.log(ctx, c)
 	for _, entry := range log.GetEntries() {
-		ran := (entry.Exit != nil || entry.Error == "") && !isNote(entry)
+		ran := (entry.Exit != nil || entry.Error == "") && !entry.IsNote()
 		if ran && (main == nil || entry.Started.AsTime().Before(main.Started.AsTime())) {
 			main = entry
 		}
@@ -117,6 +110,8 @@ func (h *Handler) sweep() {
 			if c.AutoRemove && c.record.Ttl == nil && c.record.State == api.Sandbox_LIVE {
 				_, _ = h.mainEntry(h.life, c) // the next round tries again
 				time.Sleep(sweepStep)
+			} else if c.AutoRemove && c.record.Ttl == nil {
+				h.carryOn(c)
 			}
 		}
 	}
@@ -159,14 +154,27 @@ func (c *container) endOf(res *client.Result, err error) end {
 	if api.KindOf(err) == api.Invalid {
 		return end{code: cannotRun(api.FailureOf(err).Message)}
 	}
-	// Docker has no limit unless one is asked for, so only then is a kill at ours the program's own doing.
 	if res.Exit != nil && (err == nil || api.KindOf(err) == api.OutOfMemory && c.Memory > 0) {
-		if res.Exit.OomKills > 0 && c.Memory <= 0 {
-			return end{fault: api.Errorf(api.OutOfMemory, "a process was killed at the default limit of memory; give the container --memory")}
+		if err := c.checkDefaultLimits(res.Exit); err != nil {
+			return end{fault: err}
 		}
 		return end{code: res.Exit.Code}
 	}
 	return end{fault: err}
+}
+
+// checkDefaultLimits fails if a command has met a limit that Docker does not have. No container can set its disk, so that
+// limit counts as set with its memory. Otherwise an agent could always escape its score.
+func (c *container) checkDefaultLimits(exit *api.Exit) error {
+	switch {
+	case exit.OomKills > 0 && c.Memory <= 0:
+		return api.Errorf(api.OutOfMemory, "a process was killed at the default limit of memory; give the container --memory")
+	case strings.Contains(exit.Hint, "processes and threads") && c.PidsLimit <= 0 && c.record.Spec.GetLimits().GetProcesses() >= api.DefaultProcesses:
+		return api.Errorf(api.LimitExceeded, "a fork was refused at the default limit of processes; give the container --pids-limit")
+	case strings.Contains(exit.Hint, "disk is full") && c.Memory <= 0:
+		return api.Errorf(api.LimitExceeded, "the container has filled its disk, whose default limit counts as its own only with --memory")
+	}
+	return nil
 }
 
 // await returns once a command has ended.
@@ -216,26 +224,38 @@ func (c *container) loggedEnd(entry *api.LogEntry) end {
 }
 
 func (h *Handler) wait(w http.ResponseWriter, r *http.Request, c *container) error {
-	if condition := r.URL.Query().Get("condition"); condition == "" || condition == "not-running" {
-		now, err := h.state(r.Context(), c)
-		if err == nil && now.status != created {
-			now.end = h.awaitEnd(r.Context(), c)
+	ctx, condition := r.Context(), r.URL.Query().Get("condition")
+	plain := condition == "" || condition == "not-running"
+	if plain {
+		now, err := h.state(ctx, c)
+		if err != nil || !now.running() || isDockerPy(r) {
+			if err == nil && now.status != created {
+				now.end = h.awaitEnd(ctx, c)
+			}
+			if err = cmp.Or(err, now.fault); err != nil {
+				return err
+			}
+			return reply(w, http.StatusOK, object{"StatusCode": now.code})
 		}
-		if err = cmp.Or(err, now.fault); err != nil {
-			return err
-		}
-		return reply(w, http.StatusOK, object{"StatusCode": now.code})
 	}
-	// The CLI starts the container once it has these headers.
+	// The CLI starts the container, or attaches to it, once it has these headers.
 	_ = reply(w, http.StatusOK, nil)
 	_ = http.NewResponseController(w).Flush()
-	ended := h.awaitEnd(r.Context(), c)
-	if ended.fault != nil {
-		// The CLI shows this. docker-py would return it like any other, so the answer is left unfinished.
-		_ = json.NewEncoder(w).Encode(object{"StatusCode": -1, "Error": object{"Message": statusOf(ended.fault).message}})
-		abort(w)
+	ended := h.awaitEnd(ctx, c)
+	if ended.fault == nil && !plain && isCLI(r) {
+		ended.fault = h.awaitDelivery(ctx, c)
 	}
-	_ = json.NewEncoder(w).Encode(object{"StatusCode": ended.code})
+	if ended.fault == nil {
+		_ = json.NewEncoder(w).Encode(object{"StatusCode": ended.code})
+		return nil
+	}
+	// `docker run` shows an Error, and `docker wait` only what is no JSON. docker-py would return either, so the answer is left unfinished.
+	if message := statusOf(ended.fault).message; plain {
+		_, _ = io.WriteString(w, "Error: "+message)
+	} else {
+		_ = json.NewEncoder(w).Encode(object{"StatusCode": -1, "Error": object{"Message": message}})
+	}
+	abort(w)
 	return nil
 }
 
@@ -251,7 +271,7 @@ func (h *Handler) kill(w http.ResponseWriter, r *http.Request, c *container) err
 }
 
 func (h *Handler) signalMain(ctx context.Context, c *container, signal int32) error {
-	if err := c.note(ctx, signalNote); err != nil {
+	if err := c.note(ctx, api.SignalNote); err != nil {
 		return err
 	}
 	// One that an exec has ended may be forgotten by now.
@@ -289,10 +309,45 @@ func (h *Handler) stop(w http.ResponseWriter, r *http.Request, c *container) err
 	if seconds < 0 {
 		seconds = math.MaxInt32
 	}
-	patience, cancel := context.WithTimeout(ctx, time.Duration(seconds)*time.Second)
-	defer cancel()
-	_ = h.awaitQuietly(patience, c, c.mainKey()) // the kill meets any failure again
+	if err := h.awaitFor(ctx, c, time.Duration(seconds)*time.Second); err != nil {
+		return err
+	}
 	return done(w, h.signalMain(ctx, c, int32(unix.SIGKILL)))
+}
+
+// awaitFor returns once the main command has ended, or has had that much time. What it loses, as in a preemption, does not count.
+func (h *Handler) awaitFor(ctx context.Context, c *container, grace time.Duration) error {
+	var began time.Time
+	var before, lost time.Duration
+	return poll(ctx, func() (bool, error) {
+		if running, err := h.running(ctx, c, c.mainKey()); running == nil || grace == 0 {
+			return true, err
+		}
+		if !began.IsZero() && time.Since(began)-lost < grace {
+			return false, nil
+		}
+		asked := time.Now()
+		total, err := c.lostByMain(ctx)
+		if began.IsZero() {
+			began, before = time.Now(), total
+		}
+		lost = total - before
+		return asked.Sub(began)-lost >= grace, err
+	})
+}
+
+// lostByMain returns the time that the main command has lost through no fault of its own.
+func (c *container) lostByMain(ctx context.Context) (lost time.Duration, err error) {
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	res, err := c.AttachFromNow(asking, c.mainKey(), client.Output{Stdout: io.Discard, Stderr: io.Discard, Leaves: true, Started: func(started *api.Started) {
+		lost = started.Stalled.Total() - time.Duration(started.Stalled.GetOwnUs())*time.Microsecond
+		cancel()
+	}})
+	if res.Command != "" {
+		err = nil
+	}
+	return lost, err
 }
 
 func resize(w http.ResponseWriter, r *http.Request, c *container) error {

@@ -140,7 +140,7 @@ func (c createRequest) spec(image *api.Spec) (*api.Spec, error) {
 	if host.MemorySwap != 0 && host.MemorySwap != host.Memory {
 		return nil, unsupported("HostConfig.MemorySwap")
 	}
-	startup := &api.Startup{Entrypoint: c.Entrypoint, Cmd: c.Cmd}
+	startup := &api.Startup{Entrypoint: c.Entrypoint, Cmd: c.Cmd, StopSignal: cmp.Or(c.StopSignal, image.GetStartup().GetStopSignal())}
 	if len(c.Entrypoint) == 0 && len(c.Cmd) == 0 {
 		startup.Cmd = image.GetStartup().GetCmd()
 	}
@@ -176,8 +176,16 @@ func parseSignal(name string) (int32, error) {
 	if number, err := strconv.ParseInt(name, 10, 32); err == nil {
 		return int32(number), nil
 	}
-	if signal := unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(name), "SIG")); signal != 0 {
+	short := strings.TrimPrefix(strings.ToUpper(name), "SIG")
+	if signal := unix.SignalNum("SIG" + short); signal != 0 {
 		return int32(signal), nil
+	}
+	for base, number := range map[string]int32{"RTMIN": 34, "RTMAX": 64} {
+		if rest, ok := strings.CutPrefix(short, base); ok {
+			if offset, err := strconv.ParseInt(cmp.Or(rest, "0"), 10, 8); err == nil {
+				return number + int32(offset), nil
+			}
+		}
 	}
 	return 0, api.Errorf(api.Invalid, "invalid signal: %.40s", name)
 }

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -8,11 +9,23 @@ import (
 	"github.com/forkyard/forkyard/client"
 )
 
-func pause(w http.ResponseWriter, r *http.Request, c *container) error {
-	if err := c.note(r.Context(), pauseNote); err != nil {
+func (h *Handler) pause(w http.ResponseWriter, r *http.Request, c *container) error {
+	ctx := r.Context()
+	if _, err := h.checkRunning(ctx, c); err != nil {
 		return err
 	}
-	return done(w, c.PauseAndHold(r.Context()))
+	if err := c.note(ctx, api.PauseNote); err != nil {
+		return err
+	}
+	ctx = context.WithoutCancel(ctx)
+	if err := c.PauseAndHold(ctx); err != nil {
+		return err
+	}
+	main, err := h.mainEntry(ctx, c)
+	if main.GetExit() != nil { // it has ended meanwhile
+		err = cmp.Or(h.resume(ctx, c), errNotRunning)
+	}
+	return done(w, err)
 }
 
 func (h *Handler) unpause(w http.ResponseWriter, r *http.Request, c *container) error {
@@ -24,7 +37,7 @@ func (h *Handler) resume(ctx context.Context, c *container) error {
 	if err := h.yard.Sandbox(c.ID).Resume(ctx, client.Options{Queue: queueFor}); err != nil {
 		return err
 	}
-	return c.note(ctx, unpauseNote)
+	return c.note(ctx, api.UnpauseNote)
 }
 
 // isPaused tells `docker pause` from a preemption, which calls wait out.
@@ -35,11 +48,11 @@ func (h *Handler) isPaused(ctx context.Context, c *container) (bool, error) {
 	log, err := h.log(ctx, c)
 	var latest *api.LogEntry
 	for _, entry := range log.GetEntries() {
-		if (entry.Command == pauseNote || entry.Command == unpauseNote) && !entry.Started.AsTime().Before(latest.GetStarted().AsTime()) {
+		if (entry.Command == api.PauseNote || entry.Command == api.UnpauseNote) && !entry.Started.AsTime().Before(latest.GetStarted().AsTime()) {
 			latest = entry
 		}
 	}
-	return latest.GetCommand() == pauseNote, err
+	return latest.GetCommand() == api.PauseNote, err
 }
 
 // unpausing is for a call that ends a pause.

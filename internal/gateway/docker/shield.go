@@ -21,12 +21,12 @@ var idling = regexp.MustCompile(`(^|[;&\n] *|sh -l?c )(exec )?(\S*/)?(sleep \S+(
 // The kernel does not say who sent a signal. But a command that idles sends none.
 func (c *container) outlives(main *api.LogEntry, log []*api.LogEntry) bool {
 	if c.Init || !slices.Contains(harmlessToInit, unix.Signal(main.Exit.Signal)) || main.Exit.OomKills > 0 || main.Error != "" ||
-		slices.ContainsFunc(log, func(entry *api.LogEntry) bool { return entry.Command == signalNote }) {
+		slices.ContainsFunc(log, func(entry *api.LogEntry) bool { return entry.Command == api.SignalNote }) {
 		return false
 	}
 	idles := idling.MatchString(strings.Join(c.argv(), " ")) || idling.MatchString(strings.Join(c.record.Spec.GetStartup().GetCmd(), " "))
 	return slices.ContainsFunc(log, func(entry *api.LogEntry) bool {
-		return entry != main && !isNote(entry) && (idles || strings.Contains(entry.Command, "kill") && ranAt(entry, endOfEntry(main)))
+		return entry != main && !entry.IsNote() && (idles || strings.Contains(entry.Command, "kill") && ranAt(entry, endOfEntry(main)))
 	})
 }
 

@@ -69,6 +69,8 @@ const lastWords = time.Minute
 
 func isDockerPy(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "docker-sdk-python") }
 
+func isCLI(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Docker-Client") }
+
 var errNoHijack = unsupported("this call in HTTP/2")
 
 func (s *stream) hijack(w http.ResponseWriter, r *http.Request, tty bool) error {
@@ -138,6 +140,25 @@ func (c *container) inputOf(ctx context.Context, command string, closes bool) fu
 	return func(data []byte, last bool) error { return c.Input(ctx, command, data, last && closes) }
 }
 
+// flush returns once all that was written has reached the client's machine.
+func (s *stream) flush() error {
+	raw, err := s.socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return poll(context.Background(), func() (bool, error) { // TCP finds out if the client has gone
+		var info *unix.TCPInfo
+		if closed := raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }); closed != nil || err != nil {
+			return false, errors.Join(closed, err)
+		}
+		if info.State == unix.BPF_TCP_CLOSE {
+			s.broken = true
+			return false, net.ErrClosed
+		}
+		return info.Unacked == 0 && info.Notsent_bytes == 0, nil
+	})
+}
+
 // finish ends the stream. Without a fault, feed must have been started.
 func (s *stream) finish(fault error) {
 	defer s.socket.Close()
@@ -152,6 +173,7 @@ func (s *stream) finish(fault error) {
 	}
 	_ = s.socket.SetLinger(-1)
 	_ = s.conn.(interface{ CloseWrite() error }).CloseWrite()
+	_ = s.flush() // the kernel gives up on the reader of a socket that has been closed
 	// Closing with input unread would be a reset.
 	select {
 	case <-s.drained:

@@ -195,7 +195,7 @@ var notOnDisk = []string{"/dev", "/proc", "/sys"}
 // walk appends what is in dir, to the given depth and parents first, naming each by its path below root.
 func (g *guest) walk(ctx context.Context, found []*api.FileInfo, root, dir string, depth int) ([]*api.FileInfo, error) {
 	infos, err := g.box.ListDir(ctx, path.Join(root, dir))
-	if dir != "" && api.KindOf(err) == api.NotFound {
+	if dir != "" && (api.KindOf(err) == api.NotFound || isReplaced(err)) {
 		return found, nil // it was removed meanwhile
 	}
 	if len(found)+len(infos) > maxListed {
@@ -218,6 +218,12 @@ func (g *guest) walk(ctx context.Context, found []*api.FileInfo, root, dir strin
 		}
 	}
 	return found, err
+}
+
+// isReplaced reports whether a listing has met a file, or a link that leads nowhere, in the place of a directory.
+func isReplaced(err error) bool {
+	why := api.FailureOf(err).GetMessage()
+	return strings.HasSuffix(why, syscall.ENOTDIR.Error()) || strings.HasSuffix(why, syscall.ELOOP.Error())
 }
 
 func (g *guest) listDir(ctx context.Context, req *pathRequest) (object, error) {

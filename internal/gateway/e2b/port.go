@@ -2,16 +2,21 @@ package e2b
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -65,6 +70,8 @@ type exchange struct {
 	upload, answer body
 	// streaming says that the connection is upgraded, and that its client has not ended its data.
 	streaming atomic.Bool
+	// broken gets the first error of dialling or reading. That of a write does not say why.
+	broken chan error
 }
 
 func (e *exchange) noteAnswer(res *http.Response) error {
@@ -82,10 +89,43 @@ func (e *exchange) wasCut() bool {
 	return e.streaming.Load() || e.client.Err() != nil && e.upload.midway.Load() && e.answer.midway.Load()
 }
 
+func (e *exchange) noteError(err error) {
+	if err != nil {
+		select {
+		case e.broken <- err:
+		default:
+		}
+	}
+}
+
+// fault returns why the exchange has failed with err, unless that is the program's doing.
+func (e *exchange) fault(err error) error {
+	if _, ours := errors.AsType[*connect.Error](err); !ours { // as for an answer that is no HTTP
+		return nil
+	}
+	select {
+	case err = <-e.broken:
+	case <-time.After(time.Second):
+	}
+	why := api.FailureOf(err)
+	isOwn := func(ending string) bool { return strings.HasSuffix(why.Message, ending) }
+	if why.Kind != api.Unavailable && why.Kind != api.Refused && why.Kind != api.Incompatible && why.Kind != api.Corrupt ||
+		errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) || isOwn(syscall.ECONNRESET.Error()) || isOwn(os.ErrDeadlineExceeded.Error()) {
+		return nil
+	}
+	return statusError{http.StatusServiceUnavailable, "the request was interrupted through no fault of the sandbox: " + why.Message}
+}
+
 // requestConn ends with a reset if its request was cut, so that the program does not take a part for the whole.
 type requestConn struct {
 	*client.Conn
 	*exchange
+}
+
+func (c requestConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.noteError(err)
+	return n, err
 }
 
 func (c requestConn) CloseWrite() error {
@@ -117,6 +157,28 @@ func (h *Handler) removeSecrets(header http.Header) {
 	}
 }
 
+// dial leaves a paused sandbox paused, as on E2B, if its timeout would destroy it after a resume. A hold is waited out.
+func (g *guest) dial(ctx context.Context, port uint16) (*client.Conn, error) {
+	passive := g.sandbox(g.box.ID)
+	passive.BePassive()
+	passive.BeImpatient()
+	for {
+		conn, err := passive.Dial(ctx, port)
+		if api.KindOf(err) != api.Interrupted {
+			return conn, err
+		}
+		switch box, err := g.find(ctx, g.box.ID); {
+		case err != nil:
+			return nil, err
+		case box.OnHold:
+		case isPaused(box) && !box.Spec.GetPauseOnExpiry():
+			return nil, gone("it is paused")
+		default:
+			return g.box.Dial(ctx, port)
+		}
+	}
+}
+
 // proxy passes a request, or a WebSocket, to a port inside a sandbox.
 func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 	id, text := addressee(r)
@@ -139,7 +201,7 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 	g := &guest{Handler: h, box: h.sandbox(id)}
 	// Or the first bytes of the answer would make an HTTP/1 server discard some of the request. HTTP/2 needs no such word.
 	_ = http.NewResponseController(w).EnableFullDuplex()
-	e := &exchange{client: r.Context()}
+	e := &exchange{client: r.Context(), broken: make(chan error, 1)}
 	e.answer.midway.Store(true)
 	(&httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
@@ -151,9 +213,9 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 			h.removeSecrets(p.Out.Header)
 		},
 		// A connection that stayed open would keep the sandbox from being parked.
-		Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := g.box.Dial(ctx, uint16(port))
-			if err != nil {
+		Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+			conn, err := g.dial(r.Context(), uint16(port))
+			if e.noteError(err); err != nil {
 				return nil, err
 			}
 			return impatientConn{requestConn{conn, e}}, nil
@@ -163,6 +225,9 @@ func (h *Handler) proxy(w http.ResponseWriter, r *http.Request) error {
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			if explained, ok := g.explain(r.Context(), err).(statusError); ok { //nolint:errorlint // explain does not wrap
 				writeError(w, explained)
+				return
+			} else if fault := e.fault(err); fault != nil {
+				writeError(w, fault)
 				return
 			}
 			_ = reply(w, http.StatusBadGateway, object{

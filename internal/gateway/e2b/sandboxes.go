@@ -68,12 +68,14 @@ func (h *Handler) start(ctx context.Context, template string, req *api.ForkReque
 	}
 	req.Queue = durationpb.New(queueFor)
 	for _, from := range sources {
-		req.Source = &api.ForkRequest_Image{Image: from.image}
+		req.Source, req.OnlyIf = &api.ForkRequest_Image{Image: from.image}, from.onlyIf
 		if from.image == "" {
 			req.Source = &api.ForkRequest_Snapshot{Snapshot: from.snapshot}
 		}
 		res, err := client.Call(ctx, h.yard, h.yard.Yard.Fork, req)
-		if api.KindOf(err) != api.NotFound {
+		if api.IsRenamed(err) {
+			return h.start(ctx, template, req)
+		} else if api.KindOf(err) != api.NotFound {
 			return res.GetSandboxes(), err
 		}
 	}

@@ -1,8 +1,10 @@
 package e2b
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/google/uuid"
@@ -75,8 +77,12 @@ func (h *Handler) templateExists(w http.ResponseWriter, r *http.Request) error {
 	return reply(w, http.StatusOK, object{"templateID": template, "public": false})
 }
 
-// A source is what a template's reference stands for. Exactly one field is set.
-type source struct{ image, snapshot string }
+// A source is what a template's reference stands for. It is an image or a snapshot.
+type source struct {
+	image, snapshot string
+	// onlyIf is set for a build that is reached through a tag, which may move.
+	onlyIf *api.Image
+}
 
 // findBuild returns what TEMPLATE:BUILD_ID stands for. The id is that of a tag, or of a recent build.
 func (h *Handler) findBuild(ctx context.Context, template, id string) (source, error) {
@@ -86,7 +92,7 @@ func (h *Handler) findBuild(ctx context.Context, template, id string) (source, e
 	}
 	for _, t := range tags {
 		if buildIDOf(t.image) == id {
-			return source{image: t.image.Name}, nil
+			return source{image: t.image.Name, onlyIf: t.image}, nil
 		}
 	}
 	record, err := h.finishedRecord(ctx, template, id)
@@ -99,6 +105,8 @@ func (h *Handler) findBuild(ctx context.Context, template, id string) (source, e
 	return source{}, errNoTemplate(template + ":" + id)
 }
 
+var snapshotForm = regexp.MustCompile(`^[0-9a-z]{16}$`)
+
 // sourcesOf returns what a reference may stand for, the likeliest first.
 func (h *Handler) sourcesOf(ctx context.Context, reference string) ([]source, error) {
 	name := imageName(reference)
@@ -106,6 +114,12 @@ func (h *Handler) sourcesOf(ctx context.Context, reference string) ([]source, er
 		found, err := h.findBuild(ctx, template, id)
 		if api.KindOf(err) != api.NotFound {
 			return []source{found}, err
+		}
+	}
+	// An image that the cluster lacks is pulled, so a snapshot comes before that.
+	if snapshotForm.MatchString(name) {
+		if _, err := h.image(ctx, name); api.KindOf(err) == api.NotFound {
+			return []source{{snapshot: name}, {image: name}}, nil
 		}
 	}
 	return []source{{image: name}, {snapshot: name}}, nil
@@ -122,19 +136,31 @@ func (h *Handler) assignTags(w http.ResponseWriter, r *http.Request) error {
 	if len(req.Tags) == 0 {
 		return invalid("the request has no tags")
 	}
-	sources, err := h.sourcesOf(r.Context(), req.Target)
+	tagged, err := h.tag(r.Context(), req.Target, req.Tags)
+	for api.IsRenamed(err) {
+		tagged, err = h.tag(r.Context(), req.Target, req.Tags)
+	}
 	if err != nil {
 		return err
 	}
-	template, _, _ := strings.Cut(req.Target, ":")
-	var tagged *api.Image
-	for _, tag := range req.Tags {
-		naming := &api.NameImageRequest{Name: imageName(template + ":" + tag), Image: sources[0].image, Snapshot: sources[0].snapshot}
-		if tagged, err = client.Call(r.Context(), h.yard, h.yard.Yard.NameImage, naming); err != nil {
-			return err
+	return reply(w, http.StatusCreated, object{"tags": req.Tags, "buildID": buildIDOf(tagged)})
+}
+
+// tag gives all the tags to one build.
+func (h *Handler) tag(ctx context.Context, target string, tags []string) (tagged *api.Image, err error) {
+	sources, err := h.sourcesOf(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	template, _, _ := strings.Cut(target, ":")
+	from := sources[0]
+	for _, tag := range tags {
+		naming := &api.NameImageRequest{Name: imageName(template + ":" + tag), Image: from.image, Snapshot: from.snapshot, OnlyIf: cmp.Or(tagged, from.onlyIf)}
+		if tagged, err = client.Call(ctx, h.yard, h.yard.Yard.NameImage, naming); err != nil {
+			return nil, err
 		}
 	}
-	return reply(w, http.StatusCreated, object{"tags": req.Tags, "buildID": buildIDOf(tagged)})
+	return tagged, nil
 }
 
 func (h *Handler) removeTags(w http.ResponseWriter, r *http.Request) error {

@@ -61,6 +61,7 @@ type Sandbox interface {
 	AwaitsHost() bool
 	// Inherited is the most bytes of its files and memory that it can need from the store.
 	Inherited() int64
+	DiskIsFull() bool
 	// TakeDiskFailure reports whether the kernel has told a program of one since the last call.
 	TakeDiskFailure() bool
 	// TakeServiceHarm is service.Table.TakeHarm.
@@ -77,7 +78,9 @@ type Config struct {
 	ID      string
 	Spec    *api.Spec
 	Limits  *api.Limits
-	Stalls  *stall.Meter
+	// LevelThree says that its saves may have the fields of that level.
+	LevelThree bool
+	Stalls     *stall.Meter
 	// Life ends when the sandbox fails or is destroyed.
 	Life context.Context
 }

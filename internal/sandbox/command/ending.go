@@ -351,7 +351,7 @@ func (t *Table) endLocked(c *command) {
 		t.log.add(c.logEntry())
 		c.Entry = nil
 	}
-	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty}
+	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty, Tag: c.dockerTag()}
 	t.closeInputLocked(c)
 	for i := range c.outputs {
 		o := &c.outputs[i]

@@ -245,7 +245,9 @@ func (t *Table) ListCommands(ctx context.Context) (running []*api.CommandInfo, e
 	defer t.mu.Unlock()
 	for _, c := range t.list {
 		if c.Exit == nil {
-			running = append(running, proto.CloneOf(c.Info))
+			info := proto.CloneOf(c.Info)
+			info.Abandoned = len(c.readers) == 0
+			running = append(running, info)
 		}
 	}
 	return running, nil

@@ -37,15 +37,47 @@ func (l *commandLog) add(entry *api.LogEntry) {
 		l.dropped++
 		return
 	}
-	for len(encoded) > maxLogBytes {
-		_, _, size := protowire.ConsumeField(encoded)
-		if size < 0 {
-			size = len(encoded)
+	var kept []byte
+	for len(kept)+len(encoded) > maxLogBytes && len(encoded) > 0 {
+		oldest, rest := cutEntry(encoded)
+		if role := roleOf(oldest); role != "" && !hasRole(rest, role) {
+			kept = append(kept, oldest...)
+		} else {
+			l.dropped++
 		}
-		encoded = encoded[size:]
-		l.dropped++
+		encoded = rest
 	}
-	l.encoded = encoded
+	if l.encoded = encoded; kept != nil {
+		l.encoded = slices.Concat(kept, encoded)
+	}
+}
+
+// cutEntry splits an encoded log after its first entry.
+func cutEntry(encoded []byte) (first, rest []byte) {
+	_, _, size := protowire.ConsumeField(encoded)
+	if size < 0 {
+		size = len(encoded)
+	}
+	return encoded[:size], encoded[size:]
+}
+
+func roleOf(encoded []byte) string {
+	var log api.CommandLog
+	// Every role has that word, so few entries need decoding.
+	if !bytes.Contains(encoded, []byte("docker")) || proto.Unmarshal(encoded, &log) != nil || len(log.Entries) == 0 {
+		return ""
+	}
+	return log.Entries[0].Role()
+}
+
+func hasRole(encoded []byte, role string) bool {
+	for len(encoded) > 0 {
+		var entry []byte
+		if entry, encoded = cutEntry(encoded); roleOf(entry) == role {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *commandLog) decode() (*api.CommandLog, error) {
@@ -101,11 +133,19 @@ func (c *CommandState) logEntry() *api.LogEntry {
 		keep = failedLogTail
 	}
 	return &api.LogEntry{
-		Command: c.Entry.Command, Sandbox: c.Entry.Sandbox, Started: c.Entry.Started,
+		Command: c.Entry.Command, Sandbox: c.Entry.Sandbox, Started: c.Entry.Started, Tag: c.dockerTag(),
 		Exit: c.Exit, Error: c.Failure.GetMessage(),
 		Stdout: c.Stdout.tail(keep), StdoutSize: c.Stdout.end(),
 		Stderr: c.Stderr.tail(keep), StderrSize: c.Stderr.end(),
 	}
+}
+
+// dockerTag returns the command's tag if that outlasts it, as a container's state depends on it.
+func (c *CommandState) dockerTag() string {
+	if tag := c.Info.GetTag(); tag == api.DockerMark || tag == api.DockerKiller {
+		return tag
+	}
+	return ""
 }
 
 func (o *OutputState) tail(n int) []byte { return o.Data[max(0, len(o.Data)-n):] }
@@ -169,6 +209,9 @@ var downloadFailures = []string{
 func (t *Table) hintForLocked(c *command) string {
 	if t.forks.refused > c.refusedForks && !c.Exit.Stalled.GetInterrupted() {
 		return fmt.Sprintf("The sandbox has reached its limit of %d processes and threads. Raise it with `--processes`, or `processes=` in Python.", t.Limits.Processes)
+	}
+	if t.Sandbox.DiskIsFull() {
+		return fmt.Sprintf("The sandbox's disk is full, at its limit of %d MiB.", t.Limits.DiskMb)
 	}
 	return t.hintFor(c.CommandState)
 }

@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// An order has how long a command's two outputs were each time that the one gave way to the other. It is not saved.
+// An order has how long a command's two outputs were each time that the one gave way to the other.
 type order []turn
 
 type turn struct {
@@ -17,7 +17,25 @@ const (
 	// Beyond mostTurns those in the middle are merged, as markers stand near the beginning and the end.
 	mostTurns = 1024
 	turnBytes = 24
+	// A save has that many at most, of the latest commands.
+	savedTurns = 16 * mostTurns
 )
+
+func (o order) encode() (numbers []uint64) {
+	for _, t := range o {
+		numbers = append(numbers, t.ends[0], t.ends[1], uint64(t.output))
+	}
+	return numbers
+}
+
+// takeOrder moves the order out of a saved state.
+func (c *CommandState) takeOrder() (o order) {
+	for n := c.Turns; len(n) >= 3 && len(o) < mostTurns; n = n[3:] {
+		o = append(o, turn{[2]uint64{min(n[0], c.Stdout.end()), min(n[1], c.Stderr.end())}, int(n[2] & 1)})
+	}
+	c.Turns = nil
+	return o
+}
 
 // noteTurn follows a read of o.
 func (c *command) noteTurn(o *output) {

@@ -31,8 +31,11 @@ func (c *command) stale(now int64) bool {
 	if c.Keyed && c.Request != 0 { // its caller has chosen the key, and may repeat it for as long as that lasts
 		life = keyLife
 	}
-	return c.ToldNs != 0 && now-c.ToldNs > int64(life)
+	return c.ToldNs != 0 && now-c.ToldNs > int64(life) && !c.isMain()
 }
+
+// isMain reports whether c is the main command of a container, whose output is its log for as long as it exists.
+func (c *command) isMain() bool { return c.Keyed && c.Info.Tag == api.DockerMark }
 
 func (c *command) keptBytes() (size uint64) {
 	for i := range c.outputs {
@@ -65,8 +68,9 @@ func (t *Table) keepFailedStart(id string, err error) {
 func (t *Table) tidyLocked() {
 	host, now := t.host, t.now()
 	ended := make([]*command, 0, len(t.list))
-	for _, c := range slices.Backward(t.list) {
-		if c.Exit != nil && len(c.readers) == 0 {
+	main := slices.IndexFunc(t.list, (*command).isMain)
+	for i, c := range slices.Backward(t.list) {
+		if c.Exit != nil && len(c.readers) == 0 && i != main {
 			ended = append(ended, c)
 		}
 	}

@@ -42,8 +42,11 @@ type CommandTable struct {
 	// The wall clock at the capture, if a command was running. It tells how long a pause was.
 	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
 	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
-	Log           []byte `protobuf:"bytes,60,opt,name=log,proto3" json:"log,omitempty"`
-	LogDropped    uint64 `protobuf:"varint,61,opt,name=log_dropped,json=logDropped,proto3" json:"log_dropped,omitempty"`
+	Log        []byte `protobuf:"bytes,60,opt,name=log,proto3" json:"log,omitempty"`
+	LogDropped uint64 `protobuf:"varint,61,opt,name=log_dropped,json=logDropped,proto3" json:"log_dropped,omitempty"`
+	// From level 3 on, as in forkyard.v1.Usage.
+	OomKills      uint64 `protobuf:"varint,180,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
+	RefusedForks  uint64 `protobuf:"varint,181,opt,name=refused_forks,json=refusedForks,proto3" json:"refused_forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +158,20 @@ func (x *CommandTable) GetLogDropped() uint64 {
 	return 0
 }
 
+func (x *CommandTable) GetOomKills() uint64 {
+	if x != nil {
+		return x.OomKills
+	}
+	return 0
+}
+
+func (x *CommandTable) GetRefusedForks() uint64 {
+	if x != nil {
+		return x.RefusedForks
+	}
+	return 0
+}
+
 type CommandState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *api.CommandInfo       `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -192,8 +209,10 @@ type CommandState struct {
 	Request uint64 `protobuf:"fixed64,151,opt,name=request,proto3" json:"request,omitempty"`
 	// The first time on the wall clock that it was waiting for during a pause. From level 3.
 	ShortenedWaitUnixNs int64 `protobuf:"varint,170,opt,name=shortened_wait_unix_ns,json=shortenedWaitUnixNs,proto3" json:"shortened_wait_unix_ns,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From level 3 on, three numbers for each change from one output to the other: how long both were, and which was last written.
+	Turns         []uint64 `protobuf:"varint,180,rep,packed,name=turns,proto3" json:"turns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandState) Reset() {
@@ -385,6 +404,13 @@ func (x *CommandState) GetShortenedWaitUnixNs() int64 {
 		return x.ShortenedWaitUnixNs
 	}
 	return 0
+}
+
+func (x *CommandState) GetTurns() []uint64 {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
 }
 
 type Ending struct {
@@ -692,7 +718,7 @@ var File_internal_sandbox_command_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xf1\x02\n" +
+	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xb5\x03\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -707,7 +733,9 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x10saved_at_unix_ns\x18\x14 \x01(\x03R\rsavedAtUnixNs\x12\x10\n" +
 	"\x03log\x18< \x01(\fR\x03log\x12\x1f\n" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
-	"logDropped\"\x85\a\n" +
+	"logDropped\x12\x1c\n" +
+	"\toom_kills\x18\xb4\x01 \x01(\x04R\boomKills\x12$\n" +
+	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\"\x9c\a\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -737,7 +765,8 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x05entry\x18< \x01(\v2\x15.forkyard.v1.LogEntryR\x05entry\x12&\n" +
 	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x19\n" +
 	"\arequest\x18\x97\x01 \x01(\x06R\arequest\x124\n" +
-	"\x16shortened_wait_unix_ns\x18\xaa\x01 \x01(\x03R\x13shortenedWaitUnixNs\"s\n" +
+	"\x16shortened_wait_unix_ns\x18\xaa\x01 \x01(\x03R\x13shortenedWaitUnixNs\x12\x15\n" +
+	"\x05turns\x18\xb4\x01 \x03(\x04R\x05turns\"s\n" +
 	"\x06Ending\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
 	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\x12\x16\n" +

@@ -59,6 +59,8 @@ type Table struct {
 	told map[uint64]telling
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
 	hoardedAt time.Time
+	// earlierKills and earlierRefusals are what LimitsMet counts of earlier jails.
+	earlierKills, earlierRefusals uint64
 	// disconnects counts the jails that it has outlasted.
 	disconnects int
 	// While held, no pipe is read or written, and exits wait in deferred.
@@ -120,7 +122,7 @@ type command struct {
 // newCommand moves state's input and output to the spool, and so may wait for the disk.
 func (t *Table) newCommand(state *CommandState) *command {
 	pool := t.host.spool
-	c := &command{CommandState: state, pending: pool.NewBuffer(0)}
+	c := &command{CommandState: state, order: state.takeOrder(), pending: pool.NewBuffer(0)}
 	c.pending.Fill(c.Stdin.Pending)
 	c.Stdin.Pending = nil
 	for i, saved := range []*OutputState{state.Stdout, state.Stderr} {
@@ -156,6 +158,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
 		t.keys, t.oldKeys, t.agedAt = saved.Keys, min(int(saved.OldKeys), len(saved.Keys)), saved.AgedAtNs
+		t.earlierKills, t.earlierRefusals = saved.OomKills, saved.RefusedForks
 	} else {
 		t.keys = saved.KeysFor(cfg.ID)
 	}

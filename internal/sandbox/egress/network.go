@@ -18,6 +18,7 @@ package egress
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -180,8 +181,8 @@ func (d *dialed) CloseWrite() error {
 
 func (d *dialed) Read(p []byte) (int, error) {
 	n, err := d.TCPConn.Read(p)
-	if errors.Is(err, io.EOF) && d.doomed() {
-		err = unix.ECONNRESET
+	if (errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET)) && d.doomed() {
+		err = fmt.Errorf("%w, as its sandbox has been stopped", unix.ECONNRESET)
 	}
 	return n, err
 }

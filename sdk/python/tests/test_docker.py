@@ -186,11 +186,13 @@ def test_a_pause_leaves_no_client_waiting(engine, container):
         stored.reload()
 
 
-def test_a_name_goes_to_one_container_at_most(engine):
+@pytest.mark.parametrize("turn", range(5))
+def test_a_name_goes_to_one_container(engine, turn):
+    """CY-30."""
     with ThreadPoolExecutor(8) as pool:
         tries = [pool.submit(engine.containers.create, "base", "true", name="wanted") for _ in range(8)]
     refusals = [attempt.exception().status_code for attempt in tries if attempt.exception()]
-    assert refusals in ([409] * 7, [409] * 8)
+    assert refusals == [409] * 7
     assert len(engine.containers.list(all=True)) == 8 - len(refusals)
 
 

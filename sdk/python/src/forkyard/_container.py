@@ -40,7 +40,7 @@ from .errors import (
     Unavailable,
 )
 from .sandbox import AsyncSandbox, Egress, _command
-from .types import Result
+from .types import Result, SandboxInfo
 
 #: Frameworks replace an image's CMD with a command that only keeps its container alive. A sandbox needs none.
 IDLE = ("sh", "-c", "sleep infinity")
@@ -326,6 +326,9 @@ class Trial:
             except NotFound as error:
                 await self._check_exists(error)
                 raise
+            except CommandTimeout as error:
+                await self._check_default_limits(_wire.result(error._exit or {}, b"", b""))
+                raise
             except OutOfMemory as error:
                 if self.container.memory_mb is None:
                     raise _unasked("memory", error) from error
@@ -384,6 +387,7 @@ class Trial:
         sharing = self._sharing if self._sharing > (time.monotonic() - self._timed_from) / 10 else 0
         if was_paused or self._delays.seconds + sharing > 1:
             raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
+        self._check_usage(info)
         self._was_cancelled = False
 
     async def _count_abandoned(self, command: str) -> None:
@@ -456,10 +460,32 @@ class Trial:
             raise _unasked("memory", "a process was killed")
         if "processes and threads" in result.hint and self.container.memory_mb is None:
             raise _unasked("processes", "a fork was refused")
-        if self.container.disk_mb is None:
-            info = await self.box.info()
-            if info.usage and info.usage.disk_bytes >= _FULL * (info.spec.limits.disk_mb << 20):
-                raise _unasked("disk", "it is full")
+        if self._has_default_limits():
+            self._check_usage(await self.box.info())
+
+    def _has_default_limits(self) -> bool:
+        return self.container.memory_mb is None or self.container.disk_mb is None
+
+    def _check_usage(self, info: SandboxInfo) -> None:
+        """This also sees what has happened between commands, or in one whose end nobody has heard."""
+        if not (usage := info.usage):
+            return
+        if usage.oom_kills and self.container.memory_mb is None:
+            raise _unasked("memory", "a process was killed")
+        if usage.refused_forks and self.container.memory_mb is None:
+            raise _unasked("processes", "a fork was refused")
+        if usage.disk_bytes >= _FULL * (info.spec.limits.disk_mb << 20) and self.container.disk_mb is None:
+            raise _unasked("disk", "it is full")
+
+    async def check_fair(self) -> None:
+        """Is for the end of a trial, whose scorer need not have called the sandbox."""
+        async with self.guarded() as box:
+            info = None
+            if self._has_default_limits():
+                with contextlib.suppress(ForkyardError):  # a fault that comes only now has changed nothing
+                    info = await box.info()
+            if info:
+                self._check_usage(info)
 
 
 def _describe_files(directory: Path | None) -> str:

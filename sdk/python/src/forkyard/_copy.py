@@ -184,7 +184,7 @@ class _Download:
         self._made: set[tuple[int, int]] = set()  # by device and inode
 
     async def run(self, top: FileInfo) -> list[str]:
-        files: list[tuple[_Names, FileInfo]] = []
+        files: dict[object, list[tuple[_Names, FileInfo]]] = {}  # each under all its names
         made: list[tuple[_Names, FileInfo]] = [((), top)]
         directories: list[_Names] = [()]
         while directories:
@@ -200,14 +200,14 @@ class _Download:
                         directories.append(path)
                         made.append((path, entry))
                     elif stat.S_ISREG(entry.mode):
-                        files.append((path, entry))
+                        files.setdefault(entry.identity or path, []).append((path, entry))
                     elif stat.S_ISLNK(entry.mode) and _stays_inside(entry.link, len(parent)):
                         with self._replacing(path) as directory:
                             os.symlink(entry.link, entry.name, dir_fd=directory)
                             _keep_time(entry, entry.name, dir_fd=directory, follow_symlinks=False)
                     else:
                         self._left_out.append(self._remote(path))
-        await _each(files, lambda file: self._copy_file(*file))
+        await _each(files.values(), self._copy_names)
         for path, info in made:  # only now, as filling a directory changes its time
             with self._opened(path) as directory:
                 _keep_time(info, directory)
@@ -275,13 +275,31 @@ class _Download:
         with self._replacing(path, keep_directory=True) as directory, contextlib.suppress(FileExistsError):
             os.mkdir(path[-1], dir_fd=directory)
 
+    async def _copy_names(self, names: list[tuple[_Names, FileInfo]]) -> None:
+        copied: _Names = ()
+        for path, info in names:
+            with self._or_leave_out(path):
+                if not (copied and self._link(copied, path)):
+                    await self._copy_file(path, info)
+                    copied = path
+
+    def _link(self, first: _Names, path: _Names) -> bool:
+        """Returns false if this file system has no hard links, or no more."""
+        try:
+            with self._opened(first[:-1]) as source, self._replacing(path) as directory:
+                os.link(first[-1], path[-1], src_dir_fd=source, dst_dir_fd=directory, follow_symlinks=False)
+        except OSError as error:
+            if error.errno not in (errno.EPERM, errno.EMLINK, errno.EXDEV, errno.ENOTSUP):
+                raise
+            return False
+        return True
+
     async def _copy_file(self, path: _Names, info: FileInfo) -> None:
         def create() -> IO[bytes]:
             with self._replacing(path) as directory:
                 return open(os.open(path[-1], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=directory), "wb")
 
-        with self._or_leave_out(path):
-            await _download_file(self._box, self._remote(path), create, info)
+        await _download_file(self._box, self._remote(path), create, info)
 
 
 async def real_path(box: AsyncSandbox, path: str) -> str:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import errno
+import json
 import math
 import os
 import traceback
@@ -10,7 +11,7 @@ import uuid
 from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
-from typing import Literal, overload
+from typing import Any, Literal, overload
 
 import anyio
 from inspect_ai.log import transcript
@@ -25,6 +26,7 @@ from inspect_ai.util import (
     is_dockerfile,
     sandboxenv,
 )
+from inspect_ai.util._sandbox._cli import SANDBOX_CLI
 
 from . import _compose
 from ._container import IDLE, Container, Trial, Unsupported
@@ -53,6 +55,8 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
     def __init__(self, trial: Trial) -> None:
         super().__init__()
         self._trial = trial
+        #: By pid, when the callers of `exec_remote` stop waiting.
+        self._deadlines: dict[int, float] = {}
 
     @classmethod
     def config_files(cls) -> list[str]:
@@ -118,6 +122,8 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         timeout_retry: bool = True,
         concurrency: bool = True,
     ) -> ExecResult[str]:
+        if cmd == [SANDBOX_CLI, "exec"] and input:
+            self._notice_timeout(json.loads(input))
         try:
             result = await self._trial.exec(cmd, stdin=_bytes(input), cwd=cwd, env=env, user=user, timeout=timeout)
         except CommandTimeout as error:
@@ -127,6 +133,15 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         kept = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE
         stdout, stderr = (data[-kept:].decode(errors="replace") for data in (result.stdout_bytes, result.stderr_bytes))
         return ExecResult(result.exit_code == 0, result.exit_code, stdout, stderr)
+
+    def _notice_timeout(self, request: dict[str, Any]) -> None:
+        """Inspect times `exec_remote` itself. A provider sees only polls, and then a kill after their deadline."""
+        if request["method"] == "exec_remote_poll":
+            self._deadlines[request["params"]["pid"]] = anyio.current_effective_deadline()
+        elif request["method"] == "exec_remote_kill":
+            deadline = self._deadlines.pop(request["params"].get("pid"), math.inf)
+            if deadline <= anyio.current_time():
+                self._trial.note_timeout()
 
     async def write_file(self, file: str, contents: str | bytes, *, user: str | None = None) -> None:
         command, cwd = ["/bin/sh", "-c", _WRITE, file], _cwd_for(file)
@@ -163,8 +178,7 @@ async def _fail_unless_fair(trial: Trial) -> None:
     if any(event.event == "sample_limit" and event.type in ("time", "working") for event in events):
         trial.note_timeout()
     try:
-        async with trial.guarded():
-            pass
+        await trial.check_fair()
     except ForkyardError:
         # Inspect would count the scores of a sample that fails this late. NaN is its word for "not scored".
         for event in transcript().history.resident_events:  # `events` may be copies

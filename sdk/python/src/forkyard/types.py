@@ -78,6 +78,9 @@ class Usage:
     held: str
     #: As in the `Outcome` of its last resume, which a call may have caused.
     warnings: list[str]
+    #: Since its fork: the processes killed at its limit on memory, and the forks refused at that on processes.
+    oom_kills: int = 0
+    refused_forks: int = 0
 
 
 @dataclass(frozen=True)
@@ -157,6 +160,8 @@ class FileInfo:
     gid: int
     modified: datetime | None
     link: str
+    #: Hard links to one file have the same. It is empty for a file with one name.
+    identity: str = ""
 
 
 @dataclass(frozen=True)

@@ -32,6 +32,7 @@ from verifiers.v1.runtimes import (
     RuntimeProcess,
     Snapshot,
 )
+from verifiers.v1.trace import Trace
 from verifiers.v1.utils.aio import run_shielded
 from verifiers.v1.utils.loaders import load_harness
 
@@ -130,7 +131,24 @@ class ForkyardBackend(RuntimeBackend):
             _latest.set(self._rollouts)
 
     def _find_rollouts(self) -> None:
-        self._rollouts.update(one for one in list(LIVE) if one.runtime and one.runtime.backend is self)
+        for rollout in list(LIVE):
+            if rollout.runtime and rollout.runtime.backend is self and rollout not in self._rollouts:
+                self._rollouts.add(rollout)
+                if rollout._borrowed_runtime:
+                    self._check_at_close(rollout)
+
+    def _check_at_close(self, rollout: Rollout) -> None:
+        """A rollout that has borrowed its runtime hands its trace on with no teardown."""
+        close = rollout.close
+
+        async def close_and_check() -> Trace[Any]:
+            is_first = not rollout.closed
+            trace = await close()
+            if is_first and not self._is_gone:
+                await self._fail_unless_fair(rollout)
+            return trace
+
+        rollout.close = close_and_check  # type: ignore[method-assign]
 
     def _fail_rollouts(self) -> None:
         """verifiers drops the errors of a call that it has cancelled, and a reward need make no other."""
@@ -172,22 +190,21 @@ class ForkyardBackend(RuntimeBackend):
 
     async def teardown(self) -> None:
         if not self._is_gone:
-            await self._fail_unless_fair()
+            for rollout in list(self._rollouts):  # whose traces are handed on only after this
+                if not rollout._borrowed_runtime:
+                    await self._fail_unless_fair(rollout)
             with contextlib.suppress(ForkyardError):  # or else it expires
                 await self._trial.stop()
                 self._is_gone = True
 
-    async def _fail_unless_fair(self) -> None:
-        """A timeout may pass between two calls. The trace is handed on only after the teardown."""
-        for rollout in list(self._rollouts):
-            trace = rollout.trace
-            if trace.ok and trace.agent.runtime and not trace.agent.runtime.borrowed:
-                if trace.is_timeout:
-                    self._trial.note_timeout()
-                    with contextlib.suppress(ForkyardError):  # the trial remembers a fault
-                        async with self._trial.guarded():
-                            pass
-                self._fail(rollout)
+    async def _fail_unless_fair(self, rollout: Rollout) -> None:
+        """A timeout may pass between two calls."""
+        if rollout.trace.ok:
+            if rollout.trace.is_timeout:
+                self._trial.note_timeout()
+            with contextlib.suppress(ForkyardError):  # the trial remembers a fault
+                await self._trial.check_fair()
+            self._fail(rollout)
 
     def cleanup(self) -> None:
         if hasattr(self._trial, "box") and not self._is_gone:
@@ -200,6 +217,7 @@ class ForkyardBackend(RuntimeBackend):
             await asyncio.to_thread(self.cleanup)
 
     def _setting(self, runtime: Runtime, env: dict[str, str]) -> dict[str, Any]:
+        self._find_rollouts()  # one that borrows the runtime shows only by its commands
         return {"env": runtime.process_env(env), "cwd": self.config.workdir, "user": runtime.user}
 
     def _path(self, path: str) -> str:

@@ -62,7 +62,6 @@ def test_a_connection_that_a_pause_has_cut_is_not_scored(cluster):
         expect("after a pause", verdict(box.command(command).wait), "excused")
 
 
-@pytest.mark.bug("CX-18", "port is not open")
 def test_a_request_that_a_drain_cuts_is_not_blamed_on_the_port(cluster):
     yard = cluster.start(hosts=2, memory="1GiB")
     made = e2b.Sandbox.create()

@@ -21,7 +21,6 @@ def test_files_takes_the_beginning_of_an_id(cluster):
     expect("--files", cluster.cli("create", "--files", "/opt=" + saved.id[:10]).stderr, "")
 
 
-@pytest.mark.bug("CX-19", "not a directory", sometimes=True)
 async def test_a_watch_outlives_a_directory_that_becomes_a_file(cluster):
     cluster.start()
     box, ends = await e2b.AsyncSandbox.create(), []

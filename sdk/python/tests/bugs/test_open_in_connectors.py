@@ -22,7 +22,6 @@ from .test_registries import registry
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("CX-9", "exec_run gave")
 def test_under_tls_a_cut_exec_is_an_error(cluster):
     cluster.own_network("192.0.2.10")
     yard = cluster.start()
@@ -50,7 +49,6 @@ def test_under_tls_a_cut_exec_is_an_error(cluster):
         assert running.exception(60), f"exec_run gave {running.result()}"
 
 
-@pytest.mark.bug("CX-12", "the cluster has no image")
 def test_a_snapshot_is_started_through_e2b_with_no_registry(cluster):
     with registry([429]) as (address, _):
         cluster.start("--registry-mirror", f"docker.io={address}", "--allow-registry", f"http://{address}")
@@ -65,7 +63,6 @@ def test_cp_keeps_modes_and_hard_links(yard, tmp_path):
     expect("the copy's modes and links", got, (0o700, 0o1777, 2))
 
 
-@pytest.mark.bug("CN-16", "the download's links")
 def test_a_download_keeps_hard_links(yard, tmp_path):
     box = yard.create("base")
     box.exec("mkdir /t; touch /t/a; ln /t/a /t/b")
@@ -81,7 +78,6 @@ def test_a_whiteout_follows_no_link_of_its_own_layer(yard, tmp_path):
     expect("in the link's target", [entry.name for entry in yard.create("whiteout").listdir("/new")], ["x"])
 
 
-@pytest.mark.bug("CN-5", "after a pause")
 def test_the_two_outputs_keep_their_order_through_a_pause(yard):
     with contextlib.closing(docker.DockerClient(os.environ["FORKYARD_DOCKER_HOST"])) as engine:
         main = "echo 2 >&2; until [ -e /go ]; do sleep 0.05; done; echo 1; sleep 1h"
@@ -94,7 +90,6 @@ def test_the_two_outputs_keep_their_order_through_a_pause(yard):
         expect("after a pause", container.logs(), b"2\n1\n")
 
 
-@pytest.mark.bug("CN-10", "DID NOT RAISE")
 async def test_a_kill_at_the_default_limit_between_two_commands_is_not_scored(yard):
     trial = Trial(Container(image="base", command=IDLE), {})
     await trial.start("between", None, shared=False)

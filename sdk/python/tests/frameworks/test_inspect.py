@@ -9,7 +9,7 @@ from inspect_ai.dataset import Sample
 from inspect_ai.log import read_eval_log
 from inspect_ai.scorer import includes
 from inspect_ai.solver import solver
-from inspect_ai.util import sandbox, time_limit
+from inspect_ai.util import ExecRemoteAwaitableOptions, ExecRemoteProcess, sandbox, time_limit
 from inspect_ai.util._sandbox.self_check import *  # noqa: F403 - Inspect's own checks of a provider
 
 from forkyard import AsyncClient, Client, ForkyardError, _container
@@ -168,3 +168,42 @@ def test_a_scorer_that_never_calls_the_sandbox_scores_only_fair_samples(tmp_path
     assert (log.samples[0].error is None) == bool(scored)
     assert sum(score.scored_samples for score in log.results.scores) == scored
     assert (log.samples[0].scores["includes"].value == "I") == bool(scored)
+
+
+@pytest.mark.parametrize(("pauses", "times_out"), [(False, True), (True, False), (True, True)])
+def test_a_remote_commands_timeout_is_scored_only_without_a_pause(tmp_path, monkeypatch, pauses, times_out):
+    """CY-10. The timeout passes between two polls."""
+
+    @solver
+    def think():
+        async def solve(state, generate):
+            id = (await sandbox().connection()).container
+
+            poll = ExecRemoteProcess._poll
+
+            async def poll_and_pause(process):
+                answer = await poll(process)
+                if pauses:
+                    with Client() as yard:  # which no timeout cuts short
+                        yard.sandbox(id).pause(hold=True)
+                        yard.sandbox(id).resume()
+                return answer
+
+            monkeypatch.setattr(ExecRemoteProcess, "_poll", poll_and_pause)
+            monkeypatch.setattr(ExecRemoteProcess, "_server_wait", lambda _: 0)
+            if times_out:
+                options = ExecRemoteAwaitableOptions(timeout=6, poll_interval=9999)
+                with pytest.raises(TimeoutError):
+                    await sandbox().exec_remote(["sleep", "1h"], options, stream=False)
+            else:
+                process = await sandbox().exec_remote(["sleep", "1h"])
+                await process._poll()
+                await process.kill()
+            return state
+
+        return solve
+
+    task = inspect_ai.Task([Sample(input="-", target="solved")], solver=think(), scorer=includes(), sandbox="forkyard")
+    (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), display="none", fail_on_error=False)
+    error = log.samples[0].error
+    assert (error and "had paused it" in error.message) if pauses and times_out else error is None, error

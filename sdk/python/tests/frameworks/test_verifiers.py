@@ -13,7 +13,7 @@ from verifiers.v1.errors import SandboxError
 from verifiers.v1.restore import LIVE, save_all
 from verifiers.v1.runtimes import provision_runtime
 
-from forkyard import AsyncClient
+from forkyard import AsyncClient, Client
 from forkyard.verifiers import ForkyardConfig
 
 pytestmark = pytest.mark.timeout(900)
@@ -151,3 +151,23 @@ def test_rules_that_it_cannot_keep_are_refused():
     for rules in {"block": ["example.org"]}, {"allow": ["https://example.org"]}, {"allow": ["example.org:443"]}:
         with pytest.raises(ValueError, match="Forkyard does not support"):
             ForkyardConfig(**rules)
+
+
+@pytest.mark.parametrize("pauses", [False, True])
+async def test_in_a_borrowed_runtime_a_timeout_between_calls_is_scored_only_without_a_pause(model, pauses):
+    """CN-12."""
+
+    class Slow(Question):
+        async def finalize(self, runtime):
+            if pauses:
+                with Client() as yard:  # which no timeout cuts short
+                    yard.sandbox(runtime.info.id).pause(hold=True)
+                    yard.sandbox(runtime.info.id).resume()
+            await asyncio.sleep(9999)
+
+    config = EXAMPLE["agent_config"](model(lambda _: "Done."), timeout={"finalize": 0.1})
+    async with EXAMPLE["server_at"](TRAINER) as server:
+        async with provision_runtime(config.runtime) as runtime:
+            trace = await vf.Agent(config, interception=server).run(Slow(vf.TaskData(prompt="Wait.")), runtime=runtime)
+        want = (0, False, ["SandboxError"]) if pauses else (0.5, True, [])
+        assert (trace.reward, trace.ok, [error.type for error in trace.errors]) == want

@@ -1,0 +1,100 @@
+package docker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+// Some clients take a cut stream for a whole one: `docker run` once it has the exit code, and docker-py under TLS.
+// So they get that code only after a receipt for the stream, which is in the sandbox for any gateway to see.
+
+// receipt leaves a note that starts no process. One with a key is found by that, and any other in the log.
+func (c *container) receipt(ctx context.Context, key, text string) error {
+	req := &api.ExecRequest{Target: &api.Target{Key: key}, Argv: []string{text}, User: "0", Workdir: "/", Background: true, Unlogged: key != ""}
+	_, err := c.Exec(ctx, req, client.Output{})
+	if kind := api.KindOf(err); kind == api.Invalid || kind == api.LimitExceeded || kind == api.NotFound { // the last if the container has been removed
+		return nil
+	}
+	return err
+}
+
+// confirmDelivery follows the last of the main command's output.
+func (c *container) confirmDelivery(ctx context.Context, s *stream) error {
+	if err := s.flush(); err != nil {
+		return err
+	}
+	c.delivered.Store(true)
+	return c.receipt(ctx, "", api.DeliveredNote)
+}
+
+// awaitDelivery returns once the CLI has all the output that it has asked for. If its stream is cut, it hangs up.
+func (h *Handler) awaitDelivery(ctx context.Context, c *container) error {
+	return poll(ctx, func() (bool, error) {
+		_, err := h.running(ctx, c, c.mainKey()) // the log outlasts its sandbox
+		if c.delivered.Load() {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		log, err := h.log(ctx, c)
+		has := func(note string) bool {
+			return slices.ContainsFunc(log.GetEntries(), func(entry *api.LogEntry) bool { return entry.Command == note })
+		}
+		return !has(api.AttachNote) || has(api.DeliveredNote), err
+	})
+}
+
+// keepForReader renews the afterlife of a container that has removed itself, until stop is called.
+func (h *Handler) keepForReader(c *container) (stop func()) {
+	ctx, stop := context.WithCancel(h.life)
+	go func() {
+		for c.AutoRemove {
+			// After a failure there is time for more tries.
+			if record, _ := c.Get(ctx); record.GetTtl().AsDuration() == afterlife {
+				_, _ = client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: c.Target(), Ttl: durationpb.New(afterlife)})
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(afterlife / 4):
+			}
+		}
+	}()
+	return stop
+}
+
+// receiptPatience outlasts the time that a gateway takes to find a command again after a pause.
+const receiptPatience = 20 * time.Second
+
+func (e execution) receiptKey() string { return e.key + "-delivered" }
+
+// checkDelivery fails unless an exec's stream has been finished, or some gateway is still at it.
+func (h *Handler) checkDelivery(ctx context.Context, e execution) error {
+	var missed time.Time
+	return poll(ctx, func() (bool, error) {
+		if _, here := h.streaming.Load(e.key); here {
+			return true, nil
+		}
+		commands, err := client.Call(ctx, h.yard, h.yard.Guest.ListCommands, e.Target())
+		if err != nil || slices.ContainsFunc(commands.Commands, func(c *api.CommandInfo) bool { return c.Command == e.key && !c.Abandoned }) {
+			return true, err
+		}
+		if _, err := e.Attach(ctx, e.receiptKey(), client.Output{}); api.KindOf(err) == api.Invalid {
+			return true, nil
+		} else if api.KindOf(err) != api.NotFound {
+			return false, err
+		}
+		if missed.IsZero() {
+			missed = time.Now()
+		} else if time.Since(missed) > receiptPatience {
+			return false, api.Errorf(api.Interrupted, "the command's output may be cut, as no gateway has passed all of it on")
+		}
+		return false, nil
+	})
+}

@@ -1,0 +1,50 @@
+"""What all providers share: a trial that has met a limit which its task has not set is not scored."""
+
+import asyncio
+
+import pytest
+
+from forkyard import CommandTimeout, ForkyardError
+from forkyard._container import IDLE, Container, Trial
+
+GREEDY = "python3 -c 'b\"x\" * (2300 << 20)'; touch /met"
+
+
+@pytest.fixture
+async def trial(request):
+    trial = Trial(Container(image="base", command=IDLE, memory_mb=getattr(request, "param", None)), {})
+    await trial.start("limits", None, shared=False)
+    yield trial
+    await trial.stop()
+
+
+@pytest.mark.parametrize("trial", [None, 256], indirect=True)
+async def test_a_kill_for_memory_is_not_hidden_by_a_timeout(trial):
+    """CY-9."""
+    await trial.box.exec(GREEDY)
+    with pytest.raises(ForkyardError) as caught:
+        await trial.exec("sleep 1h", timeout=0.2)
+    assert (
+        isinstance(caught.value, CommandTimeout)
+        if trial.container.memory_mb
+        else "limit on memory" in str(caught.value)
+    )
+
+
+async def test_a_kill_for_memory_is_not_hidden_by_a_frameworks_timeout(trial):
+    """CY-9."""
+    running = asyncio.ensure_future(trial.exec(f"{GREEDY}; sleep 1h"))
+    await trial.box.exec("until [ -e /met ]; do sleep 0.1; done")
+    running.cancel()
+    await asyncio.wait([running])
+    with pytest.raises(ForkyardError, match="limit on memory|held it up"):
+        await trial.exec("true")
+
+
+@pytest.mark.parametrize("then", ["info", "park", "pause"])
+async def test_a_kill_between_two_commands_is_remembered(trial, then):
+    """CN-10."""
+    await trial.box.exec(GREEDY)
+    await getattr(trial.box, then)()
+    with pytest.raises(ForkyardError, match="limit on memory"):
+        await trial.exec("true")
