@@ -13,6 +13,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // leastPartBytes is the least store that is worth a janitor of its own.
@@ -20,6 +21,7 @@ import (
 const leastPartBytes = 2 << 30
 
 // A part is one janitor's share of a compaction or a check. The zero part is all of it.
+// The one after the last has the packs that no other can free.
 type part struct{ index, of uint32 }
 
 // helpers returns the addresses of the janitors among which work on that many
@@ -75,8 +77,11 @@ func (j *Janitor) compactTogether(ctx context.Context, packs listing, within sco
 			return err
 		})
 	}
-	err := all.Wait()
-	return written.Load(), err
+	if err := all.Wait(); err != nil {
+		return written.Load(), err
+	}
+	rest, err := j.compact(ctx, packs, within, part{uint32(len(helpers)), uint32(len(helpers))})
+	return written.Load() + rest, err
 }
 
 // Check implements api.Janitor.
@@ -149,7 +154,7 @@ func (p part) take(records []ledger.Record, roots *ledger.Roots) (mine []ledger.
 		}
 		return home
 	}
-	for _, r := range records {
+	partOf := func(r ledger.Record) uint32 {
 		home := ""
 		switch r := r.(type) {
 		case *ledger.Snapshot:
@@ -157,11 +162,39 @@ func (p part) take(records []ledger.Record, roots *ledger.Roots) (mine []ledger.
 		case *ledger.Sandbox:
 			home = cmp.Or(homeOf(r.Line), ledger.Family(r.ID))
 		}
-		if home != "" && crc32.ChecksumIEEE([]byte(home))%p.of == p.index {
+		if home == "" {
+			return p.of
+		}
+		return crc32.ChecksumIEEE([]byte(home)) % p.of
+	}
+	if p.index == p.of {
+		return p.takeRest(records, roots, partOf)
+	}
+	for _, r := range records {
+		if partOf(r) == p.index {
 			mine = append(mine, r)
 		} else {
 			pin(r, roots)
 		}
 	}
 	return mine
+}
+
+// takeRest pins the packs that only one other part holds, and returns the records that hold any other.
+func (p part) takeRest(records []ledger.Record, roots *ledger.Roots, partOf func(ledger.Record) uint32) []ledger.Record {
+	holders := map[pack.ID]uint32{}
+	for _, r := range records {
+		own := partOf(r)
+		for _, id := range ledger.RootOf(r).Packs {
+			if other, held := holders[id]; held && other != own {
+				holders[id] = p.index
+			} else {
+				holders[id] = own
+			}
+		}
+	}
+	for id, holder := range holders {
+		roots.Packs[id] = roots.Packs[id] || holder != p.index
+	}
+	return touching(records, func(id pack.ID) bool { return !roots.Packs[id] })
 }

@@ -156,3 +156,20 @@ func TestALargeStoreIsListedASliceAtATime(t *testing.T) {
 		t.Error(res)
 	}
 }
+
+// OV-5.
+func TestJanitorsInPartsAlsoCompactWhatAnImageReaches(t *testing.T) {
+	etcd := kvtest.New()
+	y := newYard(t, etcd, newBucket())
+	y.colleagues(etcd)
+	y.partBytes = 1
+	kept := noise(1, 40<<10)
+	setUp := y.snapshot("setup", y.image, map[string][]byte{"kept": kept, "build": noise(2, 400<<10)})
+	task := y.snapshot("task", setUp, map[string][]byte{"build": nil})
+	published := &ledger.Image{Name: "published", Root: task.Root}
+	check(t, y.ledger.Commit(y.ctx, ledger.Commit{Holders: []ledger.Record{task}, Put: []ledger.Record{published}}))
+	y.remove(setUp, task)
+	go y.repeat(y.ctx, chore{interval: markInterval, do: y.markOnDemand})
+	y.settle()
+	y.wantFile(published, "kept", kept)
+}
