@@ -21,6 +21,10 @@ func (g guest) ReadArchive(ctx context.Context, req *api.PathRequest, out *conne
 		if begun {
 			return api.Errorf(api.Interrupted, "the read was cut, as its sandbox has moved; read it again")
 		}
+		if err := g.largeReads.take(ctx); err != nil {
+			return err
+		}
+		defer g.largeReads.release()
 		stream, err := p.guest.ReadArchive(ctx, req)
 		if err == nil {
 			err = relay(p, stream, func(res *api.ReadFileResponse) error {

@@ -13,7 +13,10 @@ import (
 )
 
 // guest forwards the Guest service to each sandbox's host.
-type guest struct{ *Gateway }
+type guest struct {
+	*Gateway
+	largeReads readSlots
+}
 
 // ask makes a call with one answer on the host of target.
 func ask[Res any](ctx context.Context, g *Gateway, target *api.Target, call func(context.Context, *peer) (*Res, error)) (res *Res, err error) {
@@ -21,7 +24,7 @@ func ask[Res any](ctx context.Context, g *Gateway, target *api.Target, call func
 		res, err = call(ctx, p)
 		return err
 	})
-	return res, err
+	return res, orCrowded(ctx, err)
 }
 
 // relay passes on a host's stream, until the host is known to be dead.
@@ -53,11 +56,14 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	}
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
 	req.HasItsStdin = true
-	f.onStarted = func(*api.Started) { req.Stdin, req.HasItsStdin = nil, false } // no retry needs it
-	return g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) {
+	f.onStarted = func(*api.Started) {
+		req.Stdin, req.HasItsStdin = nil, false // no retry needs it
+		releaseBody(ctx)
+	}
+	return orCrowded(ctx, g.follow(ctx, &f, out, func(ctx context.Context, p *peer) (*events, error) {
 		pin() // etcd may be back
 		return p.guest.Exec(ctx, req)
-	})
+	}))
 }
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
@@ -146,11 +152,7 @@ func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *conn
 		if done {
 			return nil
 		}
-		stream, err := p.guest.ReadFile(ctx, req)
-		if err != nil {
-			return err
-		}
-		return relay(p, stream, func(res *api.ReadFileResponse) error {
+		return g.largeReads.read(ctx, p, req, func(res *api.ReadFileResponse) error {
 			n := uint64(len(res.Data))
 			req.Target.Generation, req.Offset = res.Generation, req.Offset+n
 			req.Received, req.Checksum = req.Received+n, res.Checksum

@@ -8,6 +8,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
 // A host whose disk fails, or that alone is cut from the store, looks idle, and would get all new work. So it refuses
@@ -39,6 +40,9 @@ func (h *Host) stranded() bool {
 func (h *Host) unfit(elsewhere bool) error {
 	if problem := h.disk.Problem(); problem != "" {
 		return api.Errorf(api.Unavailable, "host %s takes no sandboxes, as %s", h.config.Name, problem)
+	}
+	if jail.CoresGoToASocket() {
+		return api.Errorf(api.Unavailable, "host %s takes no sandboxes, as its kernel.core_pattern names a socket, which would get their core files", h.config.Name)
 	}
 	if err := h.storeRefusal(); err != nil {
 		return err

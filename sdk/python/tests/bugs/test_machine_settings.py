@@ -48,7 +48,6 @@ def test_a_core_helper_that_is_set_after_the_start_is_kept_from_sandboxes(cluste
     expect("its limit on core files", got, "1", "excused")
 
 
-@pytest.mark.bug("KN-46", "its programs: can be dumped")
 def test_a_socket_that_takes_cores_is_kept_from_sandboxes(cluster):
     """The kernel sends a socket the core of every process that can be dumped, whatever its limit."""
     program = 'print("can be dumped" if libc.prctl(3) else "cannot")'  # PR_GET_DUMPABLE

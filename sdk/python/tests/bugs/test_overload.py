@@ -70,7 +70,6 @@ def test_forked_workers_do_not_use_up_the_daemons_descriptors(cluster):
     expect("with few descriptors", {answer(call, 60) for call in calls} - {"", "excused"}, set())
 
 
-@pytest.mark.bug("LD-6", r"the gateway took \d+ MiB")
 async def test_writes_at_once_fit_in_a_gateway(cluster):
     cluster.start()
     async with AsyncClient() as yard:
@@ -79,6 +78,21 @@ async def test_writes_at_once_fit_in_a_gateway(cluster):
             writes = asyncio.gather(*(box.write("/usr/share/misc/new", data) for _ in range(200)))
             await asyncio.sleep(15)
         await writes
+    peak = peak_mib(cluster.pid("gateway"))
+    assert peak < 2048, f"the gateway took {peak} MiB"
+
+
+async def test_reads_at_once_fit_in_a_gateway(cluster):
+    """LD-6"""
+    cluster.start()
+    async with AsyncClient() as yard:
+        box = await yard.create("base")
+        await box.exec("truncate -s 12M /large; echo small >/small")
+
+        async def size(path):
+            return len(await box.read(path))
+
+        assert await asyncio.gather(*map(size, ["/large", "/small"] * 200)) == [12 << 20, 6] * 200
     peak = peak_mib(cluster.pid("gateway"))
     assert peak < 2048, f"the gateway took {peak} MiB"
 
