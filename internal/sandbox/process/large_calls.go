@@ -17,6 +17,8 @@ const (
 	// longestTransfer is the most that the kernel moves in one call.
 	longestTransfer = 2 << 30
 	largeCallPoll   = 10 * time.Millisecond
+	// longestPledge is for a call whose end does not show, as when it has failed and its thread never blocks (rule 12).
+	longestPledge = 3 * time.Minute
 )
 
 // A LargeCall is the most that one system call may take of its host.
@@ -81,7 +83,8 @@ func (s *Sandbox) answerLargeCall(n *notice) {
 	}
 	defer done()
 	before := n.transfersEnded()
-	for n.proceed(); !n.hasEnded(before); {
+	n.proceed()
+	for began := time.Now(); !n.hasEnded(before) && time.Since(began) < longestPledge; {
 		time.Sleep(largeCallPoll)
 	}
 }
