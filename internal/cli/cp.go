@@ -223,8 +223,9 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 	if info.Mode&syscall.S_ISVTX != 0 { // setuid and setgid would lend a sandbox's program our rights
 		perm |= fs.ModeSticky
 	}
+	takesMode := beneath || c.topIsNew && info.Modified != nil // without that, its mode is a guess
 	finish := func() error {
-		if err := keepTime(root, local, info); err != nil || !beneath && !c.topIsNew {
+		if err := keepTime(root, local, info); err != nil || !takesMode {
 			return err
 		}
 		if err := root.Chmod(local, perm); !errors.Is(err, fs.ErrPermission) { // as in keepTime
@@ -254,10 +255,12 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 		c.bytes += int(info.Size)
 		c.jobs = append(c.jobs, func(ctx context.Context) error {
 			f := &lateFile{open: sync.OnceValues(func() (*os.File, error) {
-				if beneath {
+				how := os.O_TRUNC
+				if beneath || hasOtherNames(root, local) {
 					removeFile(root, local)
+					how = os.O_EXCL
 				}
-				return root.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, perm.Perm())
+				return root.OpenFile(local, os.O_WRONLY|os.O_CREATE|how, perm.Perm())
 			})}
 			if err := c.box.Download(ctx, remote, io.MultiWriter(f, c.bar)); err != nil {
 				return err // which ends the program
@@ -270,7 +273,11 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 	case syscall.S_IFDIR:
 		if beneath {
 			removeFile(root, local)
-			_ = root.Chmod(local, perm|0o700) // an earlier copy may have left it read-only
+		}
+		if was, err := root.Lstat(local); err == nil && was.IsDir() && was.Mode()&0o700 != 0o700 { // as an earlier copy may have left it
+			if root.Chmod(local, was.Mode()|0o700) == nil && !takesMode {
+				perm, takesMode = was.Mode(), true
+			}
 		}
 		if err := root.MkdirAll(local, perm.Perm()|0o700); err != nil {
 			return err
@@ -325,6 +332,11 @@ func setTime(root *os.Root, name string, info *api.FileInfo, flags int) error {
 	}
 	defer dir.Close()
 	return unix.UtimesNanoAt(int(dir.Fd()), filepath.Base(name), []unix.Timespec{{Nsec: unix.UTIME_OMIT}, modified}, flags)
+}
+
+func hasOtherNames(root *os.Root, name string) bool {
+	info, err := root.Lstat(name)
+	return err == nil && info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink > 1
 }
 
 // removeFile removes anything but a directory.

@@ -145,6 +145,7 @@ func (in *importer) read(ctx context.Context, src *source) error {
 			if err := in.acls.convert(); err != nil {
 				return err
 			}
+			in.tree.dropAUFS()
 			in.tree.root.dropDevices()
 			return in.tree.addMountPoints()
 		case err != nil:

@@ -30,10 +30,11 @@ const firstInode = 12
 type inode struct {
 	snapshot.Entry // without its Name
 
-	parent   *inode
-	children map[string]child
-	depth    int
-	hiddenAt int // the last layer that hid what was lower in it
+	parent      *inode
+	children    map[string]child
+	depth       int
+	hiddenAt    int // the last layer that hid what was lower in it
+	whitedOutAt int // the last that removed a name from it
 }
 
 // device stands for every device node, so that it can replace a file and be linked to. It is never stored, or changed.
@@ -167,14 +168,11 @@ func (t *tree) linkTarget(target string) (*inode, error) {
 	return n, nil
 }
 
-// isIdleWhiteout reports whether a layer's entry is AUFS's own, or a whiteout beneath what is gone or this layer has replaced.
+// isIdleWhiteout reports whether a layer's entry is a whiteout beneath what that layer has removed or replaced.
 func (t *tree) isIdleWhiteout(entry string) bool {
 	way, name := path.Split(path.Clean(strings.TrimLeft(entry, "/")))
 	if t.layer == 0 || strings.HasPrefix(way, "../") {
 		return false
-	}
-	if strings.HasPrefix(way+name, whiteoutPrefix+whiteoutPrefix) && way+name != opaqueMarker {
-		return true
 	}
 	if way == "" || !strings.HasPrefix(name, whiteoutPrefix) {
 		return false
@@ -182,9 +180,10 @@ func (t *tree) isIdleWhiteout(entry string) bool {
 	dir := t.root
 	for part := range strings.SplitSeq(path.Clean(way), "/") {
 		c := dir.children[part]
-		if dir = c.inode; !dir.isDir() {
-			return dir == nil || c.layer == t.layer
+		if !c.inode.isDir() {
+			return c.layer == t.layer || c.inode == nil && (name != opaqueMarker || dir.whitedOutAt == t.layer)
 		}
+		dir = c.inode
 	}
 	return false
 }
@@ -193,6 +192,7 @@ func (t *tree) isIdleWhiteout(entry string) bool {
 func (t *tree) whiteout(dir *inode, name string) {
 	if c := dir.children[name]; c.layer < t.layer {
 		delete(dir.children, name)
+		dir.whitedOutAt = t.layer
 	} else {
 		t.hideLower(c.inode)
 	}
@@ -207,6 +207,13 @@ func (t *tree) hideLower(dir *inode) {
 	for name := range dir.children {
 		t.whiteout(dir, name)
 	}
+}
+
+// dropAUFS removes that file system's own entries, which are kept until the end for the hard links that lead into them.
+func (t *tree) dropAUFS() {
+	maps.DeleteFunc(t.root.children, func(name string, _ child) bool {
+		return t.layer > 0 && strings.HasPrefix(name, whiteoutPrefix+whiteoutPrefix)
+	})
 }
 
 // addMountPoints makes the directories that every sandbox needs, which an image of one static program lacks.

@@ -11,3 +11,5 @@
 **Test.** `test_cp_keeps_modes_and_hard_links`, in `bugs/test_open_in_connectors.py`.
 
 **Cost.** A host of afa1f0ce tells no names apart, so its hard links still come out as copies.
+
+**Attempts to break it.** The check of cc5e363a found EA-3: a second copy wrote through the first one's hard links, and failed in a read-only directory. Such a file is now replaced, and such a directory opened meanwhile (`internal/cli/testdata/cp.sh`). As with `cp -p`, the umask does not count.

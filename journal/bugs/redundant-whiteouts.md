@@ -6,8 +6,10 @@
 
 **Cause.** An import resolves a whiteout's parent as it does a file's, following links and making directories.
 
-**Fix.** A whiteout is passed over if its way leads through a name that is gone, or that its own layer has made no directory. So are AUFS's own entries.
+**Fix.** A whiteout is passed over if its way leads through a name that is gone, or that its own layer has made no directory. AUFS's own entries are removed at the end.
 
 **Test.** `test_a_whiteout_follows_no_link_of_its_own_layer`, in `bugs/test_open_in_connectors.py`.
 
 **Cost.** None is known.
+
+**Attempts to break it.** The check of cc5e363a found EA-4: the first fix refused hard links into AUFS's entries, and lost a directory that only its opaque marker named. Both are mended.

@@ -59,6 +59,9 @@ chmod 700 dotted
 forkyard cp dotted "$box:/twins"
 forkyard cp "$box:/twins" twins
 is "$(stat -c %a twins) $(stat -c %h twins/g)" "700 2"
+# EA-3: a later copy does not write through those links.
+forkyard cp "$box:/cx/f" twins/g
+is "$(cat twins/f)" right
 
 # Links keep their own times, and any time comes out as it was.
 forkyard exec "$box" -- 'mkdir /timed; cd /timed; touch -d @10000000000 late; ln -s late link; touch -h -d @1000000000 link'

@@ -218,7 +218,7 @@ class Sandbox(_Twin[AsyncSandbox]):
 
     def rollback(self, snapshot: Snapshot | str, *, force: bool = False, key: str | None = None) -> None:
         """Replaces the sandbox's state with a snapshot's. It keeps its id. See `AsyncSandbox.rollback`."""
-        _run(self._inner.rollback(snapshot if isinstance(snapshot, str) else snapshot.id, force=force, key=key))
+        _run(self._inner.rollback(snapshot if isinstance(snapshot, str) else snapshot._inner, force=force, key=key))
 
     start = _wrapping(AsyncSandbox.start, lambda self, command: Command(self._client, command))
     snapshot = _wrapping(AsyncSandbox.snapshot, lambda self, snapshot: Snapshot(self._client, snapshot))

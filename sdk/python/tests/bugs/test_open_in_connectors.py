@@ -70,6 +70,15 @@ def test_a_download_keeps_hard_links(yard, tmp_path):
     expect("the download's links", (tmp_path / "a").stat().st_nlink, 2)
 
 
+def test_a_layer_of_aufs_keeps_its_links_and_opaque_directories(yard, tmp_path):
+    """EA-4, CX-15."""
+    link = {"name": "d/y", "type": tarfile.LNKTYPE, "linkname": ".wh..wh.plnk/1.2"}
+    layout(tmp_path, only=[layer({"name": ".wh..wh.plnk/1.2"}, link), layer({"name": "e/.wh..wh..opq"})])
+    subprocess.run([BINARY, "image", "import", tmp_path, "aufs"], check=True)
+    names = {entry.name for entry in yard.create("aufs").listdir("/")}
+    expect("at the top", names & {"d", "e", ".wh..wh.plnk"}, {"d", "e"})
+
+
 def test_a_whiteout_follows_no_link_of_its_own_layer(yard, tmp_path):
     lower = layer({"name": "old/x"}, {"name": "new/x"})
     upper = layer({"name": "old", "type": tarfile.SYMTYPE, "linkname": "new"}, {"name": "old/.wh.x"})
