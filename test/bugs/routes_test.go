@@ -5,7 +5,6 @@ package bugs
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"strings"
 	"sync"
 	"syscall"
@@ -64,7 +63,7 @@ func TestAHostWithoutTheStoreGetsNoNewSandboxes(t *testing.T) {
 	check(t, must(snaps[0].Fork(ctx, 1, client.Options{Host: "cut"}))(t)[0].Destroy(ctx))
 	must(snaps[0].Fork(ctx, 32, client.Options{Host: "host0"}))(t)
 
-	cut.fault.Store(new(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }))
+	cut.fault.Store(new(neverAnswer))
 	defer cut.fault.Store(nil)
 	eventually(t, "the host has reported its problem", func() bool { return strings.Contains(strings.Join(status().Problems, ""), "store") })
 	t.Logf("problems: %q", status().Problems)

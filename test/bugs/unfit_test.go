@@ -3,7 +3,6 @@ package bugs
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -46,7 +45,7 @@ func TestWorkLeavesAHostThatHasJustLostTheStore(t *testing.T) {
 	sh(t, box, "echo paused >/task")
 	check(t, box.Pause(ctx))
 
-	cut.fault.Store(new(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }))
+	cut.fault.Store(new(neverAnswer))
 	defer cut.fault.Store(nil)
 	patient, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
