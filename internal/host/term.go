@@ -28,8 +28,8 @@ type term struct {
 	mu sync.Mutex
 	// renewed is when the last renewal that etcd granted was sent.
 	renewed warden.Instant
-	// extended is the same for the store.
-	extended warden.Instant
+	// heard is when etcd or the store last granted one.
+	heard warden.Instant
 }
 
 // beginTerm is for a host that sent its registration at sent.
@@ -40,7 +40,7 @@ func (h *Host) beginTerm(sent warden.Instant, era uint64) error {
 
 func (h *Host) noteRenewal(sent warden.Instant) error {
 	h.term.mu.Lock()
-	h.term.renewed = max(h.term.renewed, sent)
+	h.term.renewed, h.term.heard = max(h.term.renewed, sent), warden.Now()
 	h.term.mu.Unlock()
 	return h.given.Fence.Extend(sent, h.self.Term)
 }
@@ -55,7 +55,7 @@ func (h *Host) sinceRenewal() time.Duration {
 func (h *Host) cutOff() bool {
 	h.term.mu.Lock()
 	defer h.term.mu.Unlock()
-	return time.Duration(warden.Now()-max(h.term.renewed, h.term.extended)) > 2*ledger.RenewInterval
+	return time.Duration(warden.Now()-h.term.heard) > extendAfter+ledger.RenewInterval
 }
 
 // withoutEtcd reports whether only the store can be keeping the fence open.
@@ -122,7 +122,7 @@ func (h *Host) extendOnce() {
 		}
 		h.term.mu.Lock()
 		defer h.term.mu.Unlock()
-		h.term.extended = max(h.term.extended, sent)
+		h.term.heard = warden.Now()
 	}
 }
 

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"encoding/binary"
 	"io"
+	"log/slog"
 	"os"
 	"slices"
 	"sync"
@@ -12,6 +13,9 @@ import (
 
 // mostLeftKeys is ten minutes of commands at 200 a second.
 const mostLeftKeys, keyBytes = 1 << 17, 8
+
+// markedAt is where a byte follows the ring, once the sandbox has gained or lost its marks.
+const markedAt = mostLeftKeys * keyBytes
 
 // leftKeys has the keys that callers chose for a sandbox's commands outlive a crash, as what those did to its files does.
 // They are in a ring, which is made for the first.
@@ -24,11 +28,33 @@ type leftKeys struct {
 }
 
 func (l *leftKeys) add(hash uint64) error {
-	if l == nil || l.bequeath == nil {
+	return l.use(func() error {
+		_, err := l.ring.WriteAt(binary.LittleEndian.AppendUint64(nil, hash), l.count%mostLeftKeys*keyBytes)
+		l.count++
+		return err
+	})
+}
+
+func (s forCommands) LeaveMarked(marked bool) {
+	l, flag := s.Disks.will.keys, []byte{0}
+	if marked {
+		flag[0] = 1
+	}
+	if err := l.use(func() error { _, err := l.ring.WriteAt(flag, markedAt); return err }); err != nil {
+		slog.Warn("a salvage would not know whether a sandbox has been harmed", "sandbox", s.id, "error", err)
+	}
+}
+
+// use calls write once there is a ring, unless nothing is to be left.
+func (l *leftKeys) use(write func() error) error {
+	if l == nil {
 		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.bequeath == nil {
+		return nil
+	}
 	if l.ring == nil {
 		fd, err := unix.MemfdCreate("keys", unix.MFD_CLOEXEC)
 		if err != nil {
@@ -41,14 +67,25 @@ func (l *leftKeys) add(hash uint64) error {
 		}
 		l.ring = ring
 	}
-	_, err := l.ring.WriteAt(binary.LittleEndian.AppendUint64(nil, hash), l.count%mostLeftKeys*keyBytes)
-	l.count++
-	return err
+	return write()
 }
 
-// close needs the whole gate, which keeps add out.
+// wasLeftMarked reads a ring, which may be nil, of a sandbox that began with marks or without.
+func wasLeftMarked(ring *os.File, began bool) bool {
+	var flag [1]byte
+	if _, err := ring.ReadAt(flag[:], markedAt); err != nil {
+		return began
+	}
+	return flag[0] != 0
+}
+
 func (l *leftKeys) close() {
-	if l != nil && l.ring != nil {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bequeath = nil; l.ring != nil {
 		l.revoke()
 		closeFile(l.ring)
 	}
@@ -63,5 +100,5 @@ func readLeftKeys(ring *os.File) (keys []uint64, err error) {
 	for key := range slices.Chunk(data[:len(data)/keyBytes*keyBytes], keyBytes) {
 		keys = append(keys, binary.LittleEndian.Uint64(key))
 	}
-	return keys, err
+	return slices.DeleteFunc(keys, func(key uint64) bool { return key == 0 }), err
 }

@@ -99,6 +99,9 @@ func (rt *Runtime) CaptureRemains(ctx context.Context, layer, keys *os.File, not
 	} else {
 		commands.Keys = slices.Concat(was.Commands.KeysFor(r.ID), commands.Keys)
 	}
+	if wasLeftMarked(keys, len(was.Commands.GetMarks()) > 0) {
+		commands.Marks = []*command.Mark{{SinceNs: was.MonotonicNs, Reason: "it met a fault before its host's crash"}}
+	}
 	sink := rt.cfg.Scratch.NewWriter()
 	defer sink.Close() // a failed write has failed its Add too
 	ctx, account := rt.budget.Open(ctx)

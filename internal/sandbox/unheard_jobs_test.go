@@ -101,6 +101,16 @@ var unheardJobTests = map[string]func(*testing.T, *yard){
 		equal(t, talker.nextIsInterrupted(), true)
 		equal(t, loner.nextIsInterrupted(), false)
 	},
+	"EA-2: a request that was sent again is made up for": func(t *testing.T, y *yard) {
+		for lost, interrupted := range map[time.Duration]bool{time.Hour: true, stall.Tolerated + time.Millisecond: false} {
+			b := y.create(t, nil)
+			b.must(&api.ExecRequest{Target: key("k"), Script: "read; exit 124", KeepStdin: true, Background: true})
+			b.commands.NoteResent(lost)
+			time.Sleep(longFault)
+			check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Close: true}))
+			b.wantInterrupted(b.attach("k").exit, interrupted)
+		}
+	},
 	"CY-27: a slow park runs no clock": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.leave("", "time.sleep(1000)")

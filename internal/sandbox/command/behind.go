@@ -40,8 +40,8 @@ const (
 type lateWork struct {
 	// droppedNs is when noteCopiesDropped was last called.
 	droppedNs atomic.Int64
-	// resentNs is when a request to a service last lost more than stall.Tolerated.
-	resentNs atomic.Int64
+	// resentNs is when a request to a service last lost more than stall.Tolerated, and caughtUpNs when that is made up for.
+	resentNs, caughtUpNs atomic.Int64
 
 	mu          sync.Mutex
 	began, last time.Time
@@ -104,6 +104,7 @@ func (t *Table) NoteCopiesDropped(sessions iter.Seq[uint32], began time.Time) {
 func (t *Table) NoteResent(lost time.Duration) {
 	if lost > stall.Tolerated {
 		t.late.resentNs.Store(t.now())
+		t.late.caughtUpNs.Store(max(t.late.caughtUpNs.Load(), t.now()+int64(lost+stall.CatchUp*(lost-stall.Tolerated))))
 	}
 }
 
@@ -179,7 +180,8 @@ func (t *Table) reviewTimersLocked(due []uint32) {
 
 // reviewAlarmsLocked is for a command that has its exit code.
 func (t *Table) reviewAlarmsLocked(c *command) {
-	if (c.Exit.Code == alarmCode || c.Exit.Code == timeoutCode) && t.late.resentNs.Load() > c.StartedNs {
+	resent := t.late.resentNs.Load() > c.StartedNs && c.EndedNs < t.late.caughtUpNs.Load()
+	if resent && (c.Exit.Code == alarmCode || c.Exit.Code == timeoutCode) {
 		c.account.Interrupt("a request to a service had to be sent again" + timerFellDue)
 	}
 	var due []uint32

@@ -301,7 +301,7 @@ func (t *Table) sendOutputLocked(c *command, r *reader, i int, end uint64, send 
 
 func (t *Table) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent) error) error {
 	c.ToldNs = t.now()
-	t.marks = slices.DeleteFunc(t.marks, c.hasTold)
+	t.setMarksLocked(slices.DeleteFunc(t.marks, c.hasTold))
 	exit, failure := proto.CloneOf(c.Exit), c.Failure
 	if failure == nil && r.cut {
 		failure = api.FailureOf(api.Errorf(api.LimitExceeded,

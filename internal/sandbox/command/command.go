@@ -57,6 +57,8 @@ type Sandbox interface {
 	// Now reads its monotonic clock, in nanoseconds.
 	Now() int64
 	Network() *api.Network
+	// LeaveMarked has whether it has marks outlive a crash, if its files do.
+	LeaveMarked(bool)
 	// AwaitsHost reports whether it is being restored, or has a thread that may be waiting for its host.
 	AwaitsHost() bool
 	// Inherited is the most bytes of its files and memory that it can need from the store.

@@ -67,7 +67,14 @@ func (t *Table) markLocked(marks []*Mark) {
 	for _, c := range t.list {
 		marks = slices.DeleteFunc(marks, func(m *Mark) bool { return m.Session == c.Info.Pid && c.hasTold(m) })
 	}
-	t.marks = withMarks(t.marks, marks)
+	t.setMarksLocked(withMarks(t.marks, marks))
+}
+
+func (t *Table) setMarksLocked(marks []*Mark) {
+	if marked := len(marks) > 0; marked != (len(t.marks) > 0) {
+		t.Sandbox.LeaveMarked(marked)
+	}
+	t.marks = marks
 }
 
 // withMarks keeps the latest mark of each session.
@@ -136,7 +143,7 @@ func (t *Table) reviewHarmLocked() {
 
 func (t *Table) harmLocked(reason string) {
 	t.Stalls.Interrupt(reason)
-	t.marks = withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)})
+	t.setMarksLocked(withMarks(t.marks, []*Mark{t.newMark(0, t.now(), reason)}))
 }
 
 // RanSince reports whether a caller has been waiting for a command at any time since then. Nobody need ever hear a

@@ -58,6 +58,6 @@ func (t *Table) reviewForksLocked(sinceNs int64) {
 	}
 	if time.Since(t.hoardedAt) > crowdedFor {
 		t.Stalls.Interrupt(outOfThreads)
-		t.marks = withMarks(t.marks, []*Mark{t.newMark(0, sinceNs, outOfThreads)})
+		t.setMarksLocked(withMarks(t.marks, []*Mark{t.newMark(0, sinceNs, outOfThreads)}))
 	}
 }

@@ -66,6 +66,8 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 		x.lose(x.waited)
 	}
 	var failingSince time.Time
+	var breaks int
+	var inDoubt, blameless bool // it has been excused for a break, and for something else
 	for delay := firstRetry; ; delay = min(2*delay, longestRetry) {
 		ctx, resend := context.WithCancel(x.life)
 		forget := t.host.onReset(resend)
@@ -88,7 +90,18 @@ func (x *exchange) ask(bodyBytes int64) (*message, error) {
 		if x.life.Err() != nil {
 			return nil, err
 		}
-		x.lose(x.waited + delay)
+		// A request can itself make a service hang up. One that does so at once, or again, is taken for that.
+		if _, away := errors.AsType[unreachable](err); cut || away {
+			x.lose(x.waited + delay)
+			blameless = true
+		} else if breaks++; breaks == 1 && x.waited > tolerated {
+			blameless = x.delayed.Load()
+			x.lose(x.waited + delay)
+			inDoubt = true
+		} else if inDoubt && !blameless {
+			x.delayed.Store(false)
+			inDoubt = false
+		}
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():

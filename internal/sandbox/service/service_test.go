@@ -97,14 +97,25 @@ func TestABrokenAnswerIsAskedForAgainUntilPatienceEnds(t *testing.T) {
 	start(t, time.Hour, httptest.NewServer(breaksTwice)).expect("POST", "/", "x", 200, "whole")
 }
 
-// SD-12.
+// SD-12 and EA-1.
 func TestGivingUpARequestThatWasSentAgainIsHarm(t *testing.T) {
+	const long = tolerated + 100*time.Millisecond
+	if harmOfGivingUp(t, 1, long) == "" {
+		t.Error("that would be scored")
+	}
+	if harmOfGivingUp(t, 2, 0) != "" || harmOfGivingUp(t, 2, long) != "" {
+		t.Error("a request that breaks the service has earned an excuse")
+	}
+}
+
+func harmOfGivingUp(t *testing.T, breaks int32, after time.Duration) string {
 	var asked atomic.Int32
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	spared := make(chan struct{})
 	p := start(t, time.Hour, httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if asked.Add(1) == 1 {
+		if asked.Add(1) <= breaks {
+			time.Sleep(after)
 			panic(http.ErrAbortHandler)
 		}
 		giveUp()
@@ -116,9 +127,8 @@ func TestGivingUpARequestThatWasSentAgainIsHarm(t *testing.T) {
 		res.Body.Close()
 		t.Fatal("it was answered")
 	}
-	if <-spared; p.TakeHarm() == "" {
-		t.Error("that would be scored")
-	}
+	<-spared
+	return p.TakeHarm()
 }
 
 func TestAnUntrustedServerIsSentNothing(t *testing.T) {

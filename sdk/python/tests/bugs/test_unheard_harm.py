@@ -47,3 +47,24 @@ def test_a_shell_says_that_a_salvage_has_lost_its_state(cluster):
             one.shell().run("touch ran")
         assert one.shell().run("echo ran* $PWD").stdout == "ran* /\n"
         assert one.shell("new").run("pwd").stdout == "/\n"
+
+
+@pytest.mark.filterwarnings("ignore:.*no processes")
+def test_a_salvage_keeps_the_marks_that_nobody_has_heard(cluster):
+    """RE-8."""
+    yard = cluster.start()
+    unheard, heard = yard.create("base"), yard.create("base")
+    for box in unheard, heard:
+        box.exec("while sleep 0.1; do :; done &>/dev/null &")
+    with stopped(cluster.part("host0", "daemon")):
+        time.sleep(1.5)
+    control(outcome(unheard.stat, "/").split(":")[0], "Interrupted")
+    control(outcome(heard.exec, "true").split(":")[0], "Interrupted")
+    os.kill(cluster.part("host0", "daemon"), signal.SIGKILL)
+    for box in unheard, heard:
+        until(lambda box=box: outcome(box.exec, "true").startswith("SandboxLost"), "the loss", 120, 0.2)
+        box.resume(salvaged=True)
+    with pytest.raises(Interrupted):
+        unheard.exec("true")
+    for box in unheard, heard:
+        box.exec("true")
