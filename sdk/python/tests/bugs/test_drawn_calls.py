@@ -1,0 +1,219 @@
+"""Seeded sequences of calls, late tries, rollbacks, losses and changes of labels, held to a model.
+
+FORKYARD_SEED draws another sequence than CI's.
+"""
+
+import contextlib
+import copy
+import dataclasses
+import os
+import random
+import signal
+
+import pytest
+
+from forkyard import AsyncClient, AsyncSandbox, ForkyardError, NotFound, SandboxLost
+from forkyard._transport import Stream, Transport
+
+from .rig import Cluster, until
+
+STEPS, MOST_BOXES = 300, 6
+
+
+@dataclasses.dataclass
+class Box:
+    handle: AsyncSandbox
+    labels: dict
+    #: What its one file holds, now and in its last save. None is no file.
+    text: str | None
+    saved: str | None
+    state: str = "live"
+    generation: int = 1
+
+
+class Play:
+    def __init__(self, cluster, onlooker, yard, seed):
+        self.cluster, self.onlooker, self.yard, self.random = cluster, onlooker, yard, random.Random(seed)
+        self.boxes, self.snapshots, self.sent = [], [], []
+
+    def labels(self):
+        return {"team": self.random.choice("ab")}
+
+    async def on_one(self, call):
+        """Calls a sandbox by its handle or its id alone. Returns it, with the answer, unless it is lost."""
+        box = self.random.choice(self.boxes)
+        handle = self.random.choice([box.handle, AsyncSandbox(self.yard, box.handle.id)])
+        if box.state == "lost":
+            with pytest.raises(SandboxLost):
+                await call(handle, box)
+            return None, None
+        box.state = "live"
+        return box, await call(handle, box)
+
+    def some(self):
+        """Returns a batch's arguments, and its sandboxes."""
+        if self.random.random() < 0.5:
+            labels = self.labels()
+            return {"labels": labels}, [box for box in self.boxes if box.labels == labels]
+        box = self.random.choice(self.boxes)
+        return {"ids": [box.handle.id]}, [box]
+
+    async def create(self):
+        labels = self.labels()
+        if len(self.boxes) >= MOST_BOXES:
+            return
+        if not self.snapshots:
+            self.boxes.append(Box(await self.yard.create(labels=labels, queue=60), labels, None, None))
+            return
+        snapshot, text = self.random.choice(self.snapshots)
+        self.boxes += [Box(child, labels, text, text) for child in await snapshot.fork(2, labels=labels, queue=60)]
+
+    async def write(self):
+        text = f"{self.random.random()};"
+        box, _ = await self.on_one(lambda handle, _: handle.write("/f", text))
+        if box:
+            box.text = text
+
+    async def append(self):
+        box, _ = await self.on_one(lambda handle, _: handle.exec("printf + >>/f"))
+        if box:
+            box.text = (box.text or "") + "+"
+
+    async def remove(self):
+        async def call(handle, box):
+            with pytest.raises(NotFound) if box.text is None else contextlib.nullcontext():
+                await handle.remove("/f")
+            box.text = None
+
+        await self.on_one(call)
+
+    async def snapshot(self):
+        box, snapshot = await self.on_one(lambda handle, _: handle.snapshot())
+        if box:
+            box.saved = box.text
+            self.snapshots.append((snapshot, box.text))
+
+    async def delete(self):
+        if self.snapshots:
+            await self.snapshots.pop(self.random.randrange(len(self.snapshots)))[0].delete()
+
+    async def rollback(self):
+        if not self.snapshots:
+            return
+        snapshot, text = self.random.choice(self.snapshots)
+        box, _ = await self.on_one(lambda handle, _: handle.rollback(snapshot))
+        if box:
+            box.text, box.saved, box.generation = text, text, box.generation + 1
+            await self.catch_up(box)
+
+    async def catch_up(self, box):
+        """A handle that has not itself taken its sandbox back must hear of that."""
+        if box.handle.generation != box.generation:
+            with pytest.raises(SandboxLost):
+                await box.handle.write("/f", "stale")
+            await box.handle.resume()
+
+    async def relabel(self):
+        box, labels = self.random.choice(self.boxes), self.labels()
+        with pytest.raises(SandboxLost) if box.state == "lost" else contextlib.nullcontext():
+            await self.random.choice([box.handle, AsyncSandbox(self.yard, box.handle.id)]).update(labels=labels)
+            box.labels = labels
+
+    async def pause(self):
+        which, boxes = self.some()
+        with pytest.raises(SandboxLost) if any(box.state == "lost" for box in boxes) else contextlib.nullcontext():
+            await self.yard.pause(**which)
+        for box in boxes:
+            if box.state == "live":
+                box.state, box.saved = "paused", box.text
+
+    async def resume(self):
+        which, boxes = self.some()
+        await self.yard.resume(**which, queue=60)
+        for box in boxes:
+            if box.state == "lost":
+                box.text, box.generation = box.saved, box.generation + 1
+            box.state = "live"
+            await self.catch_up(box)
+
+    async def destroy(self):
+        which, boxes = self.some()
+        await self.yard.destroy(**which)
+        self.boxes = [box for box in self.boxes if box not in boxes]
+
+    async def crash(self):
+        witness = await self.yard.create(queue=60)
+        os.kill(self.cluster.part("host0", "daemon"), signal.SIGKILL)
+        until(lambda: all(info.state != "live" for info in self.onlooker.sandboxes()), "the loss", every=0.05)
+        await witness.resume(queue=60)  # the host is back
+        await witness.destroy()
+        for box in self.boxes:
+            if box.state == "live":
+                box.state = "lost"
+
+    async def repeat(self):
+        """Sends some requests again that have been answered. Whatever they are told, they must change nothing."""
+        # CO-1: such a try would end a pause.
+        paused = [box.handle.id for box in self.boxes if box.state == "paused"]
+        tries = [sent for sent in self.sent[-60:] if sent[2].get("target", {}).get("sandbox") not in paused]
+        for streams, method, request in self.random.sample(tries, min(len(tries), 12)):
+            with contextlib.suppress(ForkyardError):
+                if streams:
+                    async for _ in self.yard._transport.stream(method, request):
+                        pass
+                else:
+                    await self.yard._transport.call(method, request)
+
+    async def compare(self):
+        found = {info.id: (info.state, info.generation, info.labels) for info in await self.yard.sandboxes()}
+        assert found == {box.handle.id: (box.state, box.generation, box.labels) for box in self.boxes}
+        kept = {info.id for info in await self.yard.snapshots() if "team" in info.labels}
+        assert kept == {snapshot.id for snapshot, _ in self.snapshots}
+        for box in self.boxes:
+            if box.state == "live":
+                with pytest.raises(NotFound) if box.text is None else contextlib.nullcontext():
+                    assert (await box.handle.read("/f")).decode() == box.text
+
+    @contextlib.contextmanager
+    def recording(self):
+        call, stream, tries = Transport.call, Stream.__init__, {}
+
+        def note(transport, streams, method, request):
+            key = request.get("target", request).get("key")  # a client's own repeats must not change what is drawn
+            if transport is self.yard._transport:
+                tries.setdefault((method, key), (streams, method, copy.deepcopy(request)))
+
+        def noting_call(transport, method, request, **options):
+            note(transport, False, method, request)
+            return call(transport, method, request, **options)
+
+        def noting_stream(new, transport, method, request, *rest, **options):
+            note(transport, True, method, request)
+            stream(new, transport, method, request, *rest, **options)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(Transport, "call", noting_call)
+            patch.setattr(Stream, "__init__", noting_stream)
+            yield
+        self.sent += tries.values()
+
+
+WEIGHTS = {
+    "create": 6, "write": 8, "append": 8, "remove": 8, "snapshot": 5, "delete": 2, "rollback": 6,
+    "relabel": 6, "pause": 5, "resume": 12, "destroy": 2, "crash": 1, "repeat": 12,
+}  # fmt: skip
+
+
+@pytest.mark.known
+@pytest.mark.parametrize("seed", [int(os.environ.get("FORKYARD_SEED", "1"))])
+async def test_drawn_calls_do_as_the_model_does(seed):
+    with contextlib.closing(Cluster()) as cluster:
+        onlooker = cluster.start()
+        async with AsyncClient() as yard:
+            play = Play(cluster, onlooker, yard, seed)
+            for step in range(STEPS):
+                name = play.random.choices(list(WEIGHTS), list(WEIGHTS.values()))[0] if play.boxes else "create"
+                print(step, name)
+                with contextlib.nullcontext() if name == "repeat" else play.recording():
+                    await getattr(play, name)()
+                await play.compare()
