@@ -4940,6 +4940,8 @@ type ExecRequest struct {
 	// gain was not measured. A like scheme made the pause three to six times shorter, for 36 to 57% more group wait at p99 and over twice the
 	// bytes. See journal/think-time-upload.md.
 	Snapshot bool `protobuf:"varint,12,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Labels for that snapshot, beside its sandbox's.
+	SnapshotLabels map[string]string `protobuf:"bytes,180,rep,name=snapshot_labels,json=snapshotLabels,proto3" json:"snapshot_labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For a retry: the output bytes that the client already has.
 	StdoutOffset uint64 `protobuf:"varint,13,opt,name=stdout_offset,json=stdoutOffset,proto3" json:"stdout_offset,omitempty"`
 	StderrOffset uint64 `protobuf:"varint,14,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
@@ -5085,6 +5087,13 @@ func (x *ExecRequest) GetSnapshot() bool {
 		return x.Snapshot
 	}
 	return false
+}
+
+func (x *ExecRequest) GetSnapshotLabels() map[string]string {
+	if x != nil {
+		return x.SnapshotLabels
+	}
+	return nil
 }
 
 func (x *ExecRequest) GetStdoutOffset() uint64 {
@@ -7954,7 +7963,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xb9\x06\n" +
+	"generation\"\xd4\a\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -7971,7 +7980,8 @@ const file_api_yard_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"background\x12%\n" +
 	"\x03pty\x18\v \x01(\v2\x13.forkyard.v1.WindowR\x03pty\x12\x1a\n" +
-	"\bsnapshot\x18\f \x01(\bR\bsnapshot\x12#\n" +
+	"\bsnapshot\x18\f \x01(\bR\bsnapshot\x12V\n" +
+	"\x0fsnapshot_labels\x18\xb4\x01 \x03(\v2,.forkyard.v1.ExecRequest.SnapshotLabelsEntryR\x0esnapshotLabels\x12#\n" +
 	"\rstdout_offset\x18\r \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18\x0e \x01(\x04R\fstderrOffset\x12\x1d\n" +
 	"\n" +
@@ -7987,6 +7997,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x12#\n" +
 	"\rhas_its_stdin\x18\xaa\x01 \x01(\bR\vhasItsStdin\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
+	"\x13SnapshotLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\".\n" +
 	"\x04Keep\x12\x12\n" +
@@ -8275,7 +8288,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),              // 1: forkyard.v1.Sandbox.State
@@ -8384,70 +8397,71 @@ var file_api_yard_proto_goTypes = []any{
 	nil,                             // 104: forkyard.v1.StatusResponse.JanitorVersionsEntry
 	nil,                             // 105: forkyard.v1.StatusResponse.GatewayVersionsEntry
 	nil,                             // 106: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 107: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 108: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 109: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 110: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 111: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 112: google.protobuf.Timestamp
+	nil,                             // 107: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 108: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 109: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 110: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 111: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 112: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 113: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	111, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	112, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
 	65,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	112, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	113, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
 	88,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	13,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
 	89,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	111, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	112, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
 	90,  // 13: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
 	1,   // 14: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	11,  // 15: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
 	91,  // 16: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	6,   // 17: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	112, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	112, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	113, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	113, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	15,  // 20: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	111, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	112, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	11,  // 22: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
 	92,  // 23: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	112, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	112, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	113, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	113, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	8,   // 26: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	11,  // 27: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	112, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	113, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	17,  // 29: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
 	11,  // 30: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
 	93,  // 31: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	111, // 32: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	111, // 33: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	112, // 32: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	112, // 33: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
 	21,  // 34: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
 	94,  // 35: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
 	17,  // 36: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
 	95,  // 37: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	111, // 38: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	111, // 39: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	112, // 38: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	112, // 39: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
 	25,  // 40: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	112, // 41: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	112, // 42: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	112, // 43: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	113, // 41: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	113, // 42: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	113, // 43: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
 	14,  // 44: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	8,   // 45: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
 	96,  // 46: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
 	14,  // 47: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
 	16,  // 48: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
 	18,  // 49: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	111, // 50: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	112, // 50: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
 	10,  // 51: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
 	97,  // 52: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
 	98,  // 53: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	111, // 54: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	111, // 55: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	112, // 54: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	112, // 55: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
 	99,  // 56: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
 	100, // 57: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
 	35,  // 58: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
@@ -8455,7 +8469,7 @@ var file_api_yard_proto_depIdxs = []int32{
 	8,   // 60: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
 	18,  // 61: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
 	101, // 62: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	111, // 63: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	112, // 63: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
 	18,  // 64: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
 	102, // 65: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
 	40,  // 66: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
@@ -8471,151 +8485,152 @@ var file_api_yard_proto_depIdxs = []int32{
 	52,  // 76: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
 	18,  // 77: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
 	106, // 78: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	111, // 79: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	112, // 79: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
 	62,  // 80: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	61,  // 81: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	64,  // 82: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	65,  // 83: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	70,  // 84: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	16,  // 85: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 86: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	70,  // 87: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	69,  // 88: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	107, // 89: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	112, // 90: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	66,  // 91: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	67,  // 92: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	112, // 93: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	65,  // 94: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	18,  // 95: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	18,  // 96: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	18,  // 97: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	18,  // 98: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	62,  // 99: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	108, // 100: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	75,  // 101: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	75,  // 102: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	18,  // 103: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	18,  // 104: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	109, // 105: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	18,  // 106: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 107: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	18,  // 108: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	18,  // 109: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	112, // 110: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	110, // 111: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	83,  // 112: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	83,  // 113: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	18,  // 114: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	12,  // 115: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	12,  // 116: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 117: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	27,  // 118: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	19,  // 119: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	29,  // 120: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	32,  // 121: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	33,  // 122: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	33,  // 123: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	33,  // 124: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	33,  // 125: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	36,  // 126: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	37,  // 127: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	19,  // 128: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 129: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	19,  // 130: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 131: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	38,  // 132: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	19,  // 133: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	29,  // 134: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	24,  // 135: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	19,  // 136: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	41,  // 137: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	42,  // 138: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	43,  // 139: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	44,  // 140: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	19,  // 141: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	45,  // 142: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	19,  // 143: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	47,  // 144: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	53,  // 145: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	54,  // 146: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	19,  // 147: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	55,  // 148: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	57,  // 149: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	26,  // 150: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	49,  // 151: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	60,  // 152: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	71,  // 153: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	72,  // 154: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	73,  // 155: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	74,  // 156: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	18,  // 157: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	77,  // 158: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	79,  // 159: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	80,  // 160: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	81,  // 161: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	81,  // 162: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	81,  // 163: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	81,  // 164: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	81,  // 165: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	82,  // 166: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	86,  // 167: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	28,  // 168: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 169: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	14,  // 170: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	30,  // 171: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	14,  // 172: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	34,  // 173: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	34,  // 174: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	34,  // 175: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	34,  // 176: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	16,  // 177: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	14,  // 178: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	16,  // 179: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	31,  // 180: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 181: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	23,  // 182: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	39,  // 183: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	66,  // 184: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	68,  // 185: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	25,  // 186: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 187: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	17,  // 188: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	17,  // 189: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	17,  // 190: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	17,  // 191: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	17,  // 192: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	46,  // 193: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 194: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	48,  // 195: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 196: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	34,  // 197: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 198: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	56,  // 199: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	58,  // 200: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 201: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	50,  // 202: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	63,  // 203: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	63,  // 204: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	59,  // 205: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	59,  // 206: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	59,  // 207: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	76,  // 208: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	78,  // 209: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	59,  // 210: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	59,  // 211: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	78,  // 212: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	84,  // 213: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	85,  // 214: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	59,  // 215: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	59,  // 216: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	59,  // 217: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	87,  // 218: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	168, // [168:219] is the sub-list for method output_type
-	117, // [117:168] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	107, // 81: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	61,  // 82: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	64,  // 83: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	65,  // 84: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	70,  // 85: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 86: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 87: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	70,  // 88: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	69,  // 89: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	108, // 90: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	113, // 91: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	66,  // 92: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	67,  // 93: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	113, // 94: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	65,  // 95: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 96: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 97: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 98: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 99: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	62,  // 100: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	109, // 101: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	75,  // 102: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	75,  // 103: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	18,  // 104: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 105: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	110, // 106: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 107: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 108: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 109: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 110: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	113, // 111: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	111, // 112: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	83,  // 113: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	83,  // 114: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 115: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 116: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 117: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 118: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	27,  // 119: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 120: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	29,  // 121: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	32,  // 122: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	33,  // 123: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	33,  // 124: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	33,  // 125: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	33,  // 126: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	36,  // 127: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	37,  // 128: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 129: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 130: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 131: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 132: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	38,  // 133: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 134: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	29,  // 135: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	24,  // 136: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	19,  // 137: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	41,  // 138: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	42,  // 139: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	43,  // 140: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	44,  // 141: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 142: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	45,  // 143: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 144: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	47,  // 145: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	53,  // 146: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	54,  // 147: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 148: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	55,  // 149: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	57,  // 150: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	26,  // 151: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	49,  // 152: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	60,  // 153: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	71,  // 154: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	72,  // 155: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	73,  // 156: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	74,  // 157: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 158: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	77,  // 159: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	79,  // 160: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	80,  // 161: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	81,  // 162: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	81,  // 163: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	81,  // 164: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	81,  // 165: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	81,  // 166: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	82,  // 167: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	86,  // 168: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	28,  // 169: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 170: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 171: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	30,  // 172: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 173: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	34,  // 174: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	34,  // 175: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	34,  // 176: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	34,  // 177: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 178: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 179: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 180: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	31,  // 181: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 182: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	23,  // 183: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	39,  // 184: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	66,  // 185: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	68,  // 186: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	25,  // 187: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 188: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	17,  // 189: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 190: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 191: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 192: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 193: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	46,  // 194: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 195: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	48,  // 196: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 197: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	34,  // 198: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 199: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	56,  // 200: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	58,  // 201: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 202: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	50,  // 203: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	63,  // 204: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	63,  // 205: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	59,  // 206: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	59,  // 207: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	59,  // 208: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	76,  // 209: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	78,  // 210: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	59,  // 211: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	59,  // 212: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	78,  // 213: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	84,  // 214: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	85,  // 215: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	59,  // 216: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	59,  // 217: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	59,  // 218: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	87,  // 219: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	169, // [169:220] is the sub-list for method output_type
+	118, // [118:169] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -8645,7 +8660,7 @@ func file_api_yard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   107,
+			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -10,7 +10,7 @@ Going past the host after 5 s then spoilt its commits (ZO-3). E2B's layer made a
 
 **The rule.** Whoever keeps an owner waiting gives that time back; and with no witness, a sandbox is kept for a day.
 1. A renewal is one write by a gateway. It waits for no host and no store.
-2. A sandbox that is running ends only once its host agrees. The host does not count the time for which a start, a save or an outage held calls up there, nor does the janitor count that in which etcd was too full for renewals. Both use `ledger.Waits`.
+2. A sandbox that is running ends only once its host agrees. The host does not count the time for which a start, a save or an outage held calls up there, nor does the janitor count that in which etcd was too full for renewals. Both use `ledger.Waits`. A gateway tells hosts of [the rest of a slow batch](bugs/slow-batch-uses-up-lives.md).
 3. One that is not running, because it was drained, moved or lost, *lapses*: its `expires` moves on by a day, and a renewal, a resume or, unless it is lost, any call revives it.
 
 [expiry.pml](../test/model/expiry.pml) has the rule. It holds in 12,729 states, and each of its five broken variants fails.

@@ -49,6 +49,9 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	if pin(); req.Target != nil && req.Target.Key == "" {
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
 	}
+	if err := checkLabels(req.SnapshotLabels); err != nil {
+		return err
+	}
 	if req.Keep != nil || req.Shell != "" {
 		if err := g.needsLevelTwo("keep and shell"); err != nil {
 			return err

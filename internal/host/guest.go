@@ -124,7 +124,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		if req.Snapshot && err == nil {
 			target := &api.Target{Sandbox: req.Target.Sandbox, Generation: in.began.Generation}
 			if target.Key, err = in.Commands().SnapshotKey(req.Target.Key); err == nil {
-				end.Snapshot, err = g.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: target})
+				end.Snapshot, err = g.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: target, Labels: req.SnapshotLabels})
 			}
 			if err != nil {
 				return withoutSnapshot(end, err)

@@ -11,8 +11,8 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
-// A sighting is dropped once that blurs ages by less than one part in blur. Fewer are handed on.
-const blur, handedOnBlur = 1000, 20
+// A sighting is dropped once that blurs ages by less than one part in blur. Fewer are handed on, except once in fineInterval.
+const blur, handedOnBlur, fineInterval = 1000, 20, 30 * time.Second
 
 // longestGap is the most that counts of the time from one sighting to the next.
 const longestGap = 4 * failoverInterval
@@ -86,10 +86,10 @@ func thinned(seen []sighting, blur time.Duration) (kept []sighting) {
 }
 
 // ages returns what to hand on.
-func (c *clock) ages() (ages []ledger.Age) {
+func (c *clock) ages(blur time.Duration) (ages []ledger.Age) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, s := range thinned(c.seen, handedOnBlur) {
+	for _, s := range thinned(c.seen, blur) {
 		ages = append(ages, ledger.Age{Rev: s.rev, Least: time.Since(s.at) - c.blindLocked(time.Now())})
 	}
 	return ages
@@ -131,10 +131,14 @@ func (j *Janitor) tick() func(context.Context) error {
 
 // handOnAges takes over the last janitor's ages, and from then on writes this one's down if it is the first.
 func (j *Janitor) handOnAges() func(context.Context) error {
-	inherited := false
+	inherited, fineAt := false, time.Now()
 	return func(ctx context.Context) error {
 		if inherited && j.isFirst() && !j.clock.inDoubt() {
-			return j.ledger.PutAges(ctx, j.clock.ages())
+			if err := j.ledger.PutAges(ctx, j.clock.ages(handedOnBlur)); err != nil || time.Since(fineAt) < fineInterval || j.clock.inDoubt() {
+				return err
+			}
+			fineAt = time.Now()
+			return j.ledger.PutFineAges(ctx, j.clock.ages(blur))
 		} else if inherited {
 			return nil
 		}

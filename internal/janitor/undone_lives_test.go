@@ -78,3 +78,27 @@ func TestAJanitorThatOutlivesARestoreGivesARunItsLeaseAgain(t *testing.T) {
 		}
 	})
 }
+
+// OU-18.
+func TestALongLifeEndsOnTimeAfterAJanitorsRestart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		etcd, store := kvtest.New(), newBucket()
+		ctx, stop := context.WithCancel(t.Context())
+		first, second := newJanitor(t, etcd, store), newJanitor(t, etcd, store)
+		go first.Run(ctx)
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		written := map[int64]time.Time{}
+		for range 100 {
+			time.Sleep(7 * time.Second)
+			written[must(first.ledger.Revision(ctx))] = time.Now()
+		}
+		stop()
+		go second.Run(t.Context())
+		time.Sleep(10 * time.Second)
+		for rev, at := range written {
+			if age, _ := second.clock.age(rev); age > time.Since(at) || age < time.Since(at)-6*time.Second {
+				t.Fatalf("what is %v old counts as %v", time.Since(at), age)
+			}
+		}
+	})
+}

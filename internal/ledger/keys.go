@@ -62,6 +62,7 @@ const (
 	usageKey       = "fy/usage"
 	servedKey      = "fy/served" // put all the time by each gateway that takes calls
 	agesKey        = "fy/ages"
+	fineAgesKey    = "fy/fine-ages"
 	markKey        = "fy/mark"
 	storedMarkKey  = "fy/mark-stored"
 	wantedMarkKey  = "fy/mark-wanted" // put by a role that waits for a new mark

@@ -8,6 +8,6 @@
 
 **Cause.** A snapshot had the run's label only from its sandbox.
 
-**Fix.** `snapshot` sends the run's label.
+**Fix.** `snapshot` and `exec(snapshot=True)` send the run's label.
 
 **Tests.** `test_a_run_takes_its_snapshot_of_an_older_sandbox_with_it`.

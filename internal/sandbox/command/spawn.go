@@ -24,6 +24,9 @@ import (
 
 // spawn does not heed the caller's context: a command has started or it has not.
 func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
+	if err := t.earlierFailure(id, req); err != nil {
+		return err
+	}
 	entry := t.beginLogEntry(req)
 	defer func() {
 		if err != nil { // a disk that has lost a write can fail it in any way
@@ -31,6 +34,9 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 		}
 		t.logFailedStart(entry, err)
 		t.keepFailedStart(id, err)
+		if api.KindOf(err) == api.Invalid {
+			t.NoteFailure(startKey(id, req), 0)
+		}
 	}()
 	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep)); err != nil {
 		return err

@@ -34,6 +34,8 @@ class Follower:
         self._target = command._sandbox._target(command.id if method == "Exec" else None)
         self._target["generation"] = command._generation or self._target["generation"]
         self._request = dict(request, target=self._target)
+        if "snapshot" in request:
+            self._request["snapshotLabels"] = command._sandbox._client._run_labels
         self._attempts, self._repeated = self._transport.attempts(), False
         self._events: Stream | None = None
         # Output that is gone when it first gets through is then no fault of the command's.

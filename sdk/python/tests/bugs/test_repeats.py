@@ -17,6 +17,7 @@ from forkyard import (
     AsyncClient,
     Client,
     Interrupted,
+    Invalid,
     LimitExceeded,
     NotFound,
     SandboxLost,
@@ -284,9 +285,19 @@ async def test_a_handle_that_was_pickled_while_paused_hears_of_a_loss(box, other
 async def test_a_run_takes_its_snapshot_of_an_older_sandbox_with_it(box):
     """RD-15, CY-24."""
     async with box._client.run("with a snapshot"):
-        snapshot = await box.snapshot()
-    with pytest.raises(NotFound):
-        await snapshot.info()
+        await box.snapshot()
+        await box.exec("true", snapshot=True)
+    assert box.id not in [snapshot.sandbox for snapshot in await box._client.snapshots()]
+
+
+async def test_a_command_that_could_not_start_does_not_run_later(box):
+    """RD-9."""
+    late = {"target": box._target(), "script": "touch ran", "workdir": "/later"}
+    for _ in range(2):
+        with pytest.raises(Invalid, match="/later"):
+            async for _ in box._transport.stream("Guest/Exec", late):
+                pass
+        await box.mkdir("/later")
 
 
 async def test_reading_nothing_of_a_missing_file_fails(box):
