@@ -5,11 +5,10 @@ import (
 
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
-	"github.com/forkyard/forkyard/internal/sandbox/process"
 )
 
-func (s *Sandbox) saveKnownNames(image *process.Image) (saved []*KnownName) {
-	if s.level < level.Three || image.Needs == "" { // without needs it has no processes
+func (s *Sandbox) saveKnownNames() (saved []*KnownName) {
+	if s.level < level.Three {
 		return nil
 	}
 	for _, known := range s.knownNames.All() {

@@ -149,7 +149,9 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 		s.limits.Processes = levelOneProcesses
 	}
 	s.fromImage, s.leftImage = opts.FromImage, leaveImage(state, opts.FromImage)
-	s.loadKnownNames(state.KnownNames)
+	if !opts.FromImage || state.Needs != "" { // without needs it has no processes
+		s.loadKnownNames(state.KnownNames)
+	}
 	for _, blob := range manifest.Memory {
 		s.inheritedMemory += blob.DataBytes()
 	}

@@ -8,7 +8,7 @@
 
 **Cause.** The addresses that names were seen to have are only in the relay's memory (`knownNames`, `internal/sandbox/egress/names.go`). `refreshNames` skips wildcards, and otherwise counts on the same answer again. By reading, `learn` also drops the whole table at 4,096 addresses.
 
-**Fix.** The table belongs to the sandbox, and so outlives a park. From level 3 a save with processes has it, and the policy of whoever restores it judges it. When it is full, only the oldest go.
+**Fix.** The table belongs to the sandbox, and so outlives a park. From level 3 a save has it, even with no process (EA-8, from the check of cc5e363a), and the policy of whoever restores it judges it. When it is full, only the oldest go.
 
 **Test.** `test_an_allowed_names_address_is_allowed_after_a_pause`, in `sdk/python/tests/bugs/test_egress.py`. It has the wildcard and the pause.
 

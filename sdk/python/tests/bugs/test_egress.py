@@ -54,6 +54,16 @@ print(error_of(lambda: socket.create_connection((address, 80)) and "connected"))
     expect("after a pause", finish(box, command), "connected")
 
 
+def test_an_address_that_no_process_keeps_is_allowed_after_a_pause(yard, outside):
+    """EA-8."""
+    outside.resolve()
+    outside.serve(echo)
+    box = yard.create("base", network=["*.example.org"])
+    control(run(box, LOOK_UP), "1")
+    box.pause()
+    expect("after a pause", run(box, f"print(socket.socket().connect_ex(({SERVER!r}, 80)))"), "0")
+
+
 def test_a_servers_early_answer_to_an_upload_arrives(yard, outside):
     outside.serve(lambda conn: (conn.recv(1000, socket.MSG_WAITALL), conn.sendall(b"413"), conn.close()))
     program = f"""
