@@ -195,7 +195,11 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 	if m.Rev, err = l.apply(ctx, raise); err != nil {
 		return m, err
 	}
-	if err := store.Put(ctx, StoreMarkName(m.Count), nil); err != nil {
+	putting := ctx
+	if !m.WrongStore() { // a mark at an endpoint of another copy would take the cluster there
+		putting = blob.GuardFirst(ctx)
+	}
+	if err := store.Put(putting, StoreMarkName(m.Count), nil); err != nil {
 		return m, err
 	}
 	heard, err := l.hearAsks(ctx, store)

@@ -55,6 +55,33 @@ func TestNoSaveIsAcknowledgedAtAnEndpointOfAnotherStore(t *testing.T) {
 	must(s.run("fsck"))(t)
 }
 
+// OU-15.
+func TestAJanitorPutsNoMarkAtAnEndpointOfAnotherStore(t *testing.T) {
+	t.Parallel()
+	s, store, other := newSite(t), newBucket(), newBucket()
+	right, wrong := store.listen(t), store.listen(t)
+	defer s.shutDown()
+	s.start("janitor", "janitor", "--store", strings.Replace(right.url, "/bucket", ","+must(url.Parse(wrong.url))(t).Host+"/bucket", 1))
+	must(s.run("gc"))(t)
+	time.Sleep(time.Second) // as long as a restart
+	var marked atomic.Bool
+	wrong.fault.Store(new(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if other.ServeHTTP(w, r); r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/mark/") {
+			marked.Store(true)
+		}
+	}))
+	collections := 0
+	eventually(t, "twenty collections succeed", func() bool {
+		if _, err := s.Yard.Collect(t.Context(), &api.CollectRequest{}); err == nil {
+			collections++
+		}
+		return collections == 20 || marked.Load()
+	})
+	if marked.Load() {
+		t.Error("the other store has got a mark")
+	}
+}
+
 // OU-16.
 func TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore(t *testing.T) {
 	t.Parallel()

@@ -102,7 +102,7 @@ type prefixed struct {
 }
 
 func (p prefixed) Put(ctx context.Context, name string, data []byte) error {
-	if g := p.guarding; g != nil && strings.HasPrefix(name, g.under) {
+	if g := p.guarding; g != nil && (strings.HasPrefix(name, g.under) || guardsFirst(ctx)) {
 		return g.put(ctx, p.store, p.prefix+name, data)
 	}
 	return p.store.Put(ctx, p.prefix+name, data)

@@ -40,19 +40,29 @@ func Guarded(s Store, clusterID, under string, guard Guard) Store {
 	return prefixed{store: s, prefix: prefix, guarding: &guarding{under: under, prefix: prefix, guard: guard}}
 }
 
-type guardKey struct{}
+type (
+	guardKey      struct{}
+	guardFirstKey struct{}
+)
+
+// GuardFirst has an endpoint pass the store's guard before it is given a write, of any name. It is for what the guard looks for.
+func GuardFirst(ctx context.Context) context.Context {
+	return context.WithValue(ctx, guardFirstKey{}, true)
+}
+
+func guardsFirst(ctx context.Context) bool { return ctx.Value(guardFirstKey{}) != nil }
 
 func (g *guarding) put(ctx context.Context, store Store, name string, data []byte) error {
 	if _, ok := store.(*s3Store); ok {
 		return store.Put(context.WithValue(ctx, guardKey{}, g), name, data)
 	}
-	if err := store.Put(ctx, name, data); err != nil {
+	if err := store.Put(ctx, name, data); err != nil || guardsFirst(ctx) { // a directory has no other endpoint
 		return err
 	}
 	return g.guard(ctx, wholeView{prefixed{store: store, prefix: g.prefix}})
 }
 
-// passGuard ends a try of a Put that c has taken.
+// passGuard is part of a try of a Put at c.
 func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
 	g, ok := ctx.Value(guardKey{}).(*guarding)
 	if !ok {

@@ -32,6 +32,12 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	var failed atomic.Bool
 	put := func(withChecksum bool) error {
 		_, err := callKnocking(ctx, s.endpoints, s.other, int64(len(data)), s.knock(name), func(ctx context.Context, c *minio.Core) (struct{}, error) {
+			if guardsFirst(ctx) {
+				if err := s.passGuard(ctx, c); err != nil {
+					return struct{}{}, err
+				}
+				return struct{}{}, s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
+			}
 			err := s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
 			if err == nil {
 				err = s.passGuard(ctx, c)
