@@ -159,6 +159,7 @@ async def test_in_a_borrowed_runtime_a_timeout_between_calls_is_scored_only_with
 
     class Slow(Question):
         async def finalize(self, runtime):
+            runtime.backend._trial._timed_from -= 9999  # so that a busy machine is no excuse
             if pauses:
                 with Client() as yard:  # which no timeout cuts short
                     yard.sandbox(runtime.info.id).pause(hold=True)
