@@ -122,7 +122,8 @@ var prefix = regexp.MustCompile(`^` + api.DockerPath + `([^/]*)(?:/without/([^/]
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	match := prefix.FindStringSubmatch(r.URL.Path)
 	isGiven := func(token string) bool { return hmac.Equal([]byte(token), []byte(match[1])) }
-	if len(h.tokens) > 0 && !slices.ContainsFunc(h.tokens, isGiven) {
+	key := slices.IndexFunc(h.tokens, isGiven)
+	if len(h.tokens) > 0 && key < 0 {
 		_ = reply(w, http.StatusUnauthorized, object{"message": "the token in DOCKER_HOST is wrong; `forkyard docker-host` prints the right value"})
 		return
 	}
@@ -130,6 +131,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Api-Version", apiVersion)
 	w.Header().Set("Ostype", "linux")
 	ctx := context.WithValue(r.Context(), waivedKey{}, strings.Split(match[2], ","))
+	ctx = context.WithValue(ctx, keyNumber{}, max(key, 0))
 	http.StripPrefix(match[0], h.routes).ServeHTTP(w, r.WithContext(ctx))
 }
 

@@ -107,7 +107,7 @@ func (h *Handler) createExec(w http.ResponseWriter, r *http.Request, c *containe
 		h.longExecs.Set(key, encoded)
 		encoded = nil
 	}
-	return reply(w, http.StatusCreated, object{"Id": strings.Join([]string{c.ID, key, outputs, h.seals.seal(encoded)}, ".")})
+	return reply(w, http.StatusCreated, object{"Id": strings.Join([]string{c.ID, key, outputs, h.seals.seal(r.Context(), encoded)}, ".")})
 }
 
 var errNoExec = api.Errorf(api.NotFound, "No such exec instance")

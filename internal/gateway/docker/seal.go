@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -23,8 +24,12 @@ func newSeals(keys []string) (all seals) {
 	return all
 }
 
-func (all seals) seal(plain []byte) string {
-	return base64.RawURLEncoding.EncodeToString(all[0].Seal(nil, nil, plain, nil))
+// keyNumber is the key of a context for which API key its request has.
+type keyNumber struct{}
+
+// seal uses the caller's own key, as any other may be about to go.
+func (all seals) seal(ctx context.Context, plain []byte) string {
+	return base64.RawURLEncoding.EncodeToString(all[ctx.Value(keyNumber{}).(int)].Seal(nil, nil, plain, nil))
 }
 
 func (all seals) open(text string) ([]byte, bool) {

@@ -2,6 +2,9 @@ package e2b
 
 import (
 	"context"
+	"net/http"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +32,31 @@ func (h *Handler) Stop() {
 	if h.stop(); h.guarded.Load() > 0 {
 		time.Sleep(lastWords)
 	}
+}
+
+// withCommandDeadline starts a command's timeout at once. Connect would start it only after our look at the sandbox.
+func withCommandDeadline(r *http.Request) (context.Context, context.CancelFunc) {
+	ms, err := strconv.ParseInt(r.Header.Get("Connect-Timeout-Ms"), 10, 32)
+	if method := strings.TrimPrefix(r.URL.Path, "/process.Process/"); err != nil || ms <= 0 || method != "Start" && method != "Connect" {
+		return context.WithCancel(r.Context())
+	}
+	return context.WithTimeout(r.Context(), time.Duration(ms)*time.Millisecond)
+}
+
+// factsInTime is facts, but gives up if a wait for etcd leaves guardDeadline too little time.
+func (h *Handler) factsInTime(ctx context.Context, id string) (*guestFacts, error) {
+	deadline, bounded := ctx.Deadline()
+	spare := time.Until(deadline) - askAhead - leastExcuse
+	if !bounded || spare < 0 {
+		return h.facts(ctx, id)
+	}
+	patient, cancel := context.WithTimeout(ctx, max(spare-abortAhead, leastExcuse))
+	defer cancel()
+	facts, err := h.facts(patient, id)
+	if api.KindOf(err) == api.Unavailable && ctx.Err() == nil {
+		err = api.Errorf(api.Interrupted, "the command was interrupted: the cluster has not found its sandbox in time")
+	}
+	return facts, err
 }
 
 // A following is one call's wait for a command.

@@ -78,6 +78,8 @@ type guest struct {
 	*Handler
 	*guestFacts
 	box *client.Sandbox
+	// arrived is when the request did.
+	arrived time.Time
 	// username is whom the request asks to act as, if anybody.
 	username string
 	// known is set by actor.
@@ -97,10 +99,12 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	wire.Trust(r)
-	g := &guest{Handler: h, box: h.sandbox(id), memory: answers.Open()}
+	g := &guest{Handler: h, box: h.sandbox(id), memory: answers.Open(), arrived: time.Now()}
 	defer g.memory.Close()
+	ctx, cancel := withCommandDeadline(r)
+	defer cancel()
 	token := r.Header.Get("X-Access-Token")
-	if g.guestFacts, err = h.facts(r.Context(), id); err != nil {
+	if g.guestFacts, err = h.factsInTime(ctx, id); err != nil {
 		if api.KindOf(err) == api.NotFound && strings.Contains(token, sampleMark+".") {
 			return unauthorized("the sandbox was ended, perhaps after a fault of the cluster, so its sample is not scored")
 		}
@@ -128,7 +132,7 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	if g.username, _, _ = r.BasicAuth(); r.URL.Path == "/files" {
 		g.username = r.URL.Query().Get("username")
 	}
-	h.envd.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), guestKey{}, g)))
+	h.envd.ServeHTTP(w, r.WithContext(context.WithValue(ctx, guestKey{}, g)))
 	return nil
 }
 

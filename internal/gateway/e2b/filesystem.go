@@ -50,15 +50,24 @@ func isDir(info *api.FileInfo) bool  { return info.GetMode()&syscall.S_IFMT == s
 func isLink(info *api.FileInfo) bool { return info.GetMode()&syscall.S_IFMT == syscall.S_IFLNK }
 
 // follow returns where the link at name finally leads. A dangling link has no info. The path is not clean, as ".." may follow a link.
-func (g *guest) follow(ctx context.Context, name string, info *api.FileInfo) (string, *api.FileInfo) {
+func (g *guest) follow(ctx context.Context, name string, info *api.FileInfo) (_ string, _ *api.FileInfo, err error) {
 	for hops := 0; isLink(info) && hops < 40; hops++ {
 		dir, _ := path.Split(strings.TrimRight(name, "/"))
 		if name = dir + info.Link; path.IsAbs(info.Link) {
 			name = info.Link
 		}
-		info, _ = g.box.Stat(ctx, name)
+		info, err = g.box.Stat(ctx, name)
 	}
-	return name, info
+	if kind := api.KindOf(err); kind == api.Invalid || kind == api.NotFound {
+		err = g.checkExists(ctx)
+	}
+	return name, info, err
+}
+
+// checkExists tells a file that is not found from a sandbox that is not. It needs no etcd.
+func (g *guest) checkExists(ctx context.Context) error {
+	_, err := g.box.Stat(ctx, "/")
+	return err
 }
 
 // entry describes a file as envd does: a link has the type and mode of its target.
@@ -66,7 +75,10 @@ func (g *guest) entry(ctx context.Context, name string, info *api.FileInfo) (obj
 	uid, gid := strconv.Itoa(int(info.Uid)), strconv.Itoa(int(info.Gid))
 	owner, group := cmp.Or(g.known.users[uid].name, uid), cmp.Or(g.known.groups[gid].name, gid)
 	texts := []string{name, path.Base(name), owner, group}
-	target, final := g.follow(ctx, name, info)
+	target, final, err := g.follow(ctx, name, info)
+	if err != nil {
+		return nil, err
+	}
 	entry := object{
 		"name": path.Base(name), "path": name, "size": strconv.FormatUint(info.Size, 10), "modifiedTime": info.Modified.AsTime(),
 		"owner": owner, "group": group,
@@ -179,7 +191,10 @@ func (g *guest) directory(ctx context.Context, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	dir, info := g.follow(ctx, name, info)
+	dir, info, err := g.follow(ctx, name, info)
+	if err != nil {
+		return "", err
+	}
 	if !isDir(info) {
 		return "", invalid("path is not a directory: %s", name)
 	}
@@ -196,7 +211,7 @@ var notOnDisk = []string{"/dev", "/proc", "/sys"}
 func (g *guest) walk(ctx context.Context, found []*api.FileInfo, root, dir string, depth int) ([]*api.FileInfo, error) {
 	infos, err := g.box.ListDir(ctx, path.Join(root, dir))
 	if dir != "" && (api.KindOf(err) == api.NotFound || isReplaced(err)) {
-		return found, nil // it was removed meanwhile
+		return found, g.checkExists(ctx) // it was removed meanwhile
 	}
 	if len(found)+len(infos) > maxListed {
 		err = invalid("%s holds more than %d files", root, maxListed)

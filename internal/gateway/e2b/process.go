@@ -90,7 +90,7 @@ func (g *guest) ownEnv() map[string]string {
 }
 
 func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) error {
-	key, f := client.NewKey(), &following{arrived: time.Now()}
+	key, f := client.NewKey(), &following{arrived: g.arrived}
 	f.command.Store(&key)
 	guarded, cancel := g.guardDeadline(ctx, f)
 	defer cancel()
@@ -118,7 +118,7 @@ func (g *guest) startProcess(ctx context.Context, req *startRequest, e *events) 
 
 // connectProcess sends the output from now on. Of a process that has ended it sends only how.
 func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *events) error {
-	f := &following{arrived: time.Now(), joins: true}
+	f := &following{arrived: g.arrived, joins: true}
 	guarded, cancel := g.guardDeadline(ctx, f)
 	defer cancel()
 	command, err := g.findCommand(guarded, req, g.framework == "") // a framework would score it with no output

@@ -48,3 +48,13 @@ async def test_a_kill_between_two_commands_is_remembered(trial, then):
     await getattr(trial.box, then)()
     with pytest.raises(ForkyardError, match="limit on memory"):
         await trial.exec("true")
+
+
+async def test_a_trial_from_a_snapshot_has_its_own_limits(trial):
+    """CZ-5."""
+    other = Trial(Container(command=IDLE, memory_mb=2560), {})
+    await other.restore((await trial.box.snapshot(ttl=600)).id)
+    try:
+        assert (await other.exec("cat /sys/fs/cgroup/memory.max")).stdout == f"{2560 << 20}\n"
+    finally:
+        await other.stop()

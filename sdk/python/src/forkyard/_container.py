@@ -125,6 +125,10 @@ def _unasked(limit: str, what: object) -> ForkyardError:
     return ForkyardError(f"the trial has met Forkyard's limit on {limit}, where its task sets none: {what}")
 
 
+def _time_had(result: Result) -> float:
+    return max(0, result.seconds - result.stalled)
+
+
 def _digest(*parts: object) -> str:
     return hashlib.sha256(repr(parts).encode()).hexdigest()[:32]
 
@@ -206,8 +210,16 @@ class Trial:
             raise
 
     async def _fork_from(self, snapshot: str) -> None:
-        labels, services = {**self._labels, _LABEL_PREPARED: "", _LABEL_SOURCE: ""}, self.container.services
-        (self.box,) = await self.yard.snapshot(snapshot).fork(labels=labels, ttl=LIFE, queue=_QUEUE, services=services)
+        c, labels = self.container, {**self._labels, _LABEL_PREPARED: "", _LABEL_SOURCE: ""}
+        (self.box,) = await self.yard.snapshot(snapshot).fork(
+            labels=labels,
+            ttl=LIFE,
+            queue=_QUEUE,
+            services=c.services,
+            cpus=c.cpus,
+            memory_mb=c.memory_mb,
+            disk_mb=c.disk_mb,
+        )
 
     async def _build(self, task: str, no_cache: bool) -> tuple[str, str]:
         """Returns the image's name, and what identifies its content."""
@@ -286,8 +298,8 @@ class Trial:
 
     async def _start_unchecked(self, argv: list[str]) -> None:
         """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
-        command, deadline = await self._run_entrypoint(argv), time.monotonic() + _HEAD_START
-        while time.monotonic() < deadline:
+        command, given = await self._run_entrypoint(argv), 0.0
+        while given < _HEAD_START:  # not by our clock, which runs through a pause
             now = await self.box.exec(f'tr "\\0" " " </proc/{command.pid}/cmdline', user="0", logged=False)
             if _IDLING.fullmatch(now.stdout.strip()):
                 return
@@ -296,22 +308,23 @@ class Trial:
                     raise NotReady(f"the container's command has failed:\n{await self.box.log()}")
                 return
             await asyncio.sleep(0.1)
+            given += 0.1 + _time_had(now)
 
     async def _await_health(self, check: Healthcheck) -> None:
-        deadline, delay = time.monotonic() + check.patience, 0.05
+        given, delay = 0.0, 0.05
         while True:
-            began = time.monotonic()
+            took = check.timeout
             with contextlib.suppress(CommandTimeout):
                 result = await self.box.exec(
                     check.script, timeout=check.timeout, cwd=check.cwd, env=self.container.env, logged=False
                 )
                 if result.exit_code == 0:
                     return
-                deadline += result.stalled
-            if began > deadline:
+                took = _time_had(result)
+            if given >= check.patience:
                 raise NotReady(f"the health check {check.script!r} did not pass. So far:\n{await self.box.log()}")
             await asyncio.sleep(delay)
-            delay = min(2 * delay, 1)
+            given, delay = given + took + delay, min(2 * delay, 1)
 
     @contextlib.asynccontextmanager
     async def guarded(self, max_output: int | None = None) -> AsyncIterator[AsyncSandbox]:
@@ -461,7 +474,11 @@ class Trial:
         if "processes and threads" in result.hint and self.container.memory_mb is None:
             raise _unasked("processes", "a fork was refused")
         if self._has_default_limits():
-            self._check_usage(await self.box.info())
+            asked = time.monotonic()
+            try:
+                self._check_usage(await self.box.info())
+            finally:
+                self._delays.waited_since(asked)  # for etcd, which a command does not need
 
     def _has_default_limits(self) -> bool:
         return self.container.memory_mb is None or self.container.disk_mb is None

@@ -68,7 +68,7 @@ class ForkyardConfig(CustomRuntimeConfig, NetworkPolicyConfig):
     harness: dict[str, Any] | None = None
     #: Processes with the same job share their snapshots, for a day. By default each has its own.
     job: str | None = None
-    #: Forks this snapshot, in place of all the above.
+    #: Forks this snapshot, in place of `image`, `setup` and `harness`.
     snapshot: str | None = None
     #: As in `AsyncClient.create`.
     services: dict[str, str] = {}
