@@ -111,6 +111,13 @@ var unheardJobTests = map[string]func(*testing.T, *yard){
 			b.wantInterrupted(b.attach("k").exit, interrupted)
 		}
 	},
+	"RD-3: a command that ends while its input is cut off is interrupted": func(t *testing.T, y *yard) {
+		b := y.create(t, nil)
+		b.abandon(&api.ExecRequest{Target: key("k"), Argv: []string{"cat"}, KeepStdin: true})
+		time.Sleep(longFault)
+		b.commands.Kill("k")
+		b.wantInterrupted(b.attach("k").exit, true)
+	},
 	"CY-27: a slow park runs no clock": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
 		b.leave("", "time.sleep(1000)")

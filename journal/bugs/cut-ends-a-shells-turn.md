@@ -7,6 +7,7 @@
 **Cause.** The host could not tell a cancelled call from one that was cut off, and took both for cancelled.
 
 **Fix.** Our clients now say when they go on purpose (`AttachRequest.leave`). Any other script keeps its turn until it ends, or a minute after the next has come.
+That word could overtake a script that was just starting (EA-6), so the Python SDK then repeats it for some seconds. The Go client sends none before the start.
 
 **Cost.** After a trainer's death, or a cancel by an SDK of afa1f0ce, the next script waits up to that minute.
 

@@ -15,11 +15,17 @@ class Outage(Relay):
     away = False
 
     def begin(self):
-        self.away = True
+        self.away, self.refused = True, asyncio.Event()
         self.reset()
+
+    async def hold_a_call_up(self):
+        """Returns once a call has been failing for well over a second."""
+        await self.refused.wait()
+        await asyncio.sleep(1.5)
 
     async def serve(self, reader, writer):
         if self.away:
+            self.refused.set()
             writer.transport.abort()
         else:
             await super().serve(reader, writer)
@@ -42,8 +48,7 @@ async def await_file(box, name):
     await box.exec(f"until [ -e {name} ]; do sleep 0.05; done", timeout=50)
 
 
-@pytest.mark.parametrize("then", ["exit 1", "cat"])
-async def test_a_command_that_an_outage_has_starved_is_not_scored(box, outage, far, then):
+async def test_a_command_that_an_outage_has_starved_is_not_scored(box, outage, far):
     """RD-3."""
     cut = asyncio.Event()
 
@@ -51,11 +56,12 @@ async def test_a_command_that_an_outage_has_starved_is_not_scored(box, outage, f
         await cut.wait()
         yield "late"
 
-    running = asyncio.ensure_future(far.exec(f"{AWAIT_GO}; read -t 3; touch /gave-up; {then}", stdin=pieces()))
+    running = asyncio.ensure_future(far.exec(f"{AWAIT_GO}; read -t 1; touch /gave-up; cat", stdin=pieces()))
     await await_file(box, "/began")
     await far.exec("true")
     outage.begin()
     cut.set()
+    await outage.hold_a_call_up()
     await box.write("/go", "")
     await await_file(box, "/gave-up")
     outage.away = False
@@ -65,9 +71,10 @@ async def test_a_command_that_an_outage_has_starved_is_not_scored(box, outage, f
 
 async def test_nor_is_one_from_start(box, outage, far):
     """RD-3."""
-    command = await far.start(f"{AWAIT_GO}; read -t 3; touch /gave-up; cat", keep_stdin=True)
+    command = await far.start(f"{AWAIT_GO}; read -t 1; touch /gave-up; cat", keep_stdin=True)
     outage.begin()
     sending = asyncio.ensure_future(command.send("late", close=True))
+    await outage.hold_a_call_up()
     await box.write("/go", "")
     await await_file(box, "/gave-up")
     outage.away = False
@@ -81,6 +88,7 @@ async def test_output_that_an_outage_has_cost_a_first_caller_is_not_scored(box, 
     command = await far.start("head -c 9M /dev/zero; touch /done", key="k")
     outage.begin()
     waiting = asyncio.ensure_future(command.wait())
+    await outage.hold_a_call_up()
     await await_file(box, "/done")
     with pytest.raises(LimitExceeded):
         await box.command("k").wait()
@@ -100,6 +108,18 @@ async def test_a_script_keeps_its_turn_through_an_outage(box, outage, far):
     await box.write("/go", "")
     outage.away = False
     assert ((await first).stderr, (await second).stdout) == ("", "1\n")
+
+
+async def test_a_script_that_is_cancelled_as_it_starts_gives_up_its_turn(box):
+    """EA-6."""
+
+    async def cancel_after(ms):
+        shell = box.shell(str(ms))
+        with contextlib.suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(shell.run("sleep 999"), ms / 1000)
+        await asyncio.wait_for(shell.run("true"), 50)
+
+    await asyncio.gather(*map(cancel_after, range(1, 13)))
 
 
 @pytest.mark.parametrize("mib", [12, 50])

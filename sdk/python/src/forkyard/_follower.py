@@ -61,7 +61,13 @@ class Follower:
                 task.add_done_callback(self._transport._undoing.discard)
 
     async def _leave(self) -> None:
-        """Makes one try. Without it the host takes this caller for cut off, and waits a minute for it."""
+        """Without this the host takes the caller for cut off, and waits a minute for it."""
+        may_overtake_its_script = self._command.pid is None and "shell" in self._request
+        for pause in (0, 0.1, 0.5, 2, 10) if may_overtake_its_script else (0,):
+            await asyncio.sleep(pause)
+            await self._try_to_leave()
+
+    async def _try_to_leave(self) -> None:
         request = {"target": self._target, "command": self._command.id, "fromNow": True, "begun": True, "leave": True}
         with contextlib.suppress(ForkyardError), Stream(self._transport, "Guest/Attach", request) as events:
             while await events.fill():
