@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -54,4 +57,29 @@ func (g guest) change(ctx context.Context, target *api.Target, call func(context
 		g.pin(ctx, target) // etcd may be back
 		return call(ctx, p)
 	})
+}
+
+// rollbackByID is pinned only once it has failed, as one that succeeds spends its key. Until then it follows any other that overtakes it.
+func (g *Gateway) rollbackByID(ctx context.Context, p *peer, req *api.RollbackRequest) (res *api.GuestResponse, lost error) {
+	for try := proto.CloneOf(req); ; {
+		record, err := g.ledger.GetSandbox(ctx, req.Target.Sandbox)
+		if err != nil {
+			return nil, orNotFound(err, "sandbox", req.Target.Sandbox)
+		}
+		if record.RolledBackBy(req.Target.Key) {
+			return p.host.Rollback(ctx, req)
+		}
+		pinned, err := g.ledger.AnswerOf(ctx, ledger.OnceFor("generation", req.Target))
+		if err != nil {
+			return nil, err
+		}
+		generation := cmp.Or(pinned.GetGeneration(), record.Generation)
+		if lost != nil && generation == try.Target.Generation {
+			return nil, lost
+		}
+		try.Target.Generation = generation
+		if res, lost = p.host.Rollback(ctx, try); api.KindOf(lost) != api.SandboxLost {
+			return res, lost
+		}
+	}
 }

@@ -250,14 +250,19 @@ func (g *Gateway) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.
 		if err := cmp.Or(g.ledger.CheckRewrite(record), g.checkDigests(ctx, req.Digests)); err != nil {
 			return nil, err
 		}
-		g.pin(ctx, req.Target)
 	}
 	// The host checks the generation, after it has looked for the key: a retry
 	// carries the generation that its own first try has raised.
 	done, err := ask(ctx, g, &api.Target{Sandbox: req.Target.Sandbox}, func(ctx context.Context, p *peer) (*api.GuestResponse, error) {
+		if req.Target.Generation == 0 {
+			return g.rollbackByID(ctx, p, req)
+		}
 		return p.host.Rollback(ctx, req)
 	})
 	if err != nil {
+		if failure := ledger.FailureOf(err); !undecided(failure) && failure.Kind != api.Refused {
+			g.pin(ctx, req.Target)
+		}
 		return nil, err
 	}
 	res, err := g.GetSandbox(ctx, &api.GetRequest{Id: req.Target.Sandbox})

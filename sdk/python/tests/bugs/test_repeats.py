@@ -336,6 +336,20 @@ async def test_a_timeout_is_json_too(box):
     assert done.returncode and said["timed_out"] and said["exit_code"]
 
 
+async def test_rollbacks_by_id_overlap_but_do_not_land_late(box, others, crash):
+    """EB-3, BY-5."""
+    snapshot = await box.snapshot()
+    *together, late = [{"target": others._target(), "snapshot": snapshot.id} for _ in range(5)]
+    await asyncio.gather(*(others._transport.call("Yard/Rollback", request) for request in together))
+    crash(box)
+    with pytest.raises(SandboxLost):
+        await others._transport.call("Yard/Rollback", late)
+    await others.resume(queue=60)
+    with pytest.raises(SandboxLost):
+        await others._transport.call("Yard/Rollback", late)
+    assert (await box.info()).generation == 6
+
+
 POLLING = """
 import os, select
 os.set_blocking(1, False)
