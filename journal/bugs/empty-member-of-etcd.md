@@ -7,6 +7,9 @@
 **Cause.** `kv/etcd.go` stays with whichever member answers, and never compares their cluster ids. A renewal then takes its missing beat for the host's death.
 
 **Fix.** When a member answers with another of etcd's cluster ids, the client reads our cluster's key there, and passes the member over unless that is ours (`kv/strangers.go`). So a restored etcd is let in. So is any that most members belong to, so that an emptied one is still reported.
-A role that starts asks each member before it takes etcd for empty. A renewal that finds no cluster at all, as behind a load balancer, is an outage and no death.
+A role that starts asks each member that answers before it takes etcd for empty. A renewal that finds no cluster at all, as behind a load balancer, is an outage and no death.
 
 **Test.** `TestAnEmptyMemberOfEtcdEndsNoHost`. It failed without the fix.
+
+**Open (EB-5).** An independent check started a gateway while only the empty member answered. It stayed there after the quorum was back, and served nothing; a janitor exited, and advised a restore or `--new-cluster`.
+A role should take etcd for empty only once most members have said so. No test shows that.

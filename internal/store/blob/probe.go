@@ -55,10 +55,10 @@ func IsFull(err error) bool {
 		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// ProbeWrite returns nil if the store takes an object of that size, or of a byte. Some limit how often one is written, so each writer has its own.
+// ProbeWrite returns nil if the store takes an object of that size. Some limit how often one is written, so each writer has its own.
 func ProbeWrite(ctx context.Context, store Store, writer string, size int) error {
 	name := "write-probe-" + url.PathEscape(writer)
-	err := store.Put(asProbe(ctx), name, make([]byte, max(size, 1)))
+	err := store.Put(asProbe(ctx), name, make([]byte, size))
 	if err == nil {
 		_ = store.Delete(asProbe(ctx), name) // or else the next probe does
 	}
