@@ -152,7 +152,7 @@ func (g *Gateway) renewAhead(ctx context.Context, record ledger.Sandbox, req *ap
 // TakeSnapshot implements Yard.
 func (g *Gateway) TakeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest) (*api.Snapshot, error) {
 	taken, err := g.takeSnapshot(ctx, req)
-	if err == nil && taken.Timing == nil { // so it may be an earlier call's
+	if err == nil && taken.Timing == nil && !req.LastSaved { // so it may be an earlier call's
 		err = g.checkNotUndone(ctx, req.Target, taken)
 	}
 	return taken, err

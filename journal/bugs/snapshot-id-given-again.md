@@ -13,3 +13,5 @@
 **Test.** `test_a_handle_gets_no_other_state_under_its_id`, in `bugs/test_keys_and_branches.py`.
 
 **Cost.** One more read of etcd for each such handle in a call.
+
+**Attempts to break it.** The check of 6788ef8b found EB-2: such a handle published, or deleted, the new snapshot. Python's handle now reads the record first. Go's has no keyed snapshots.

@@ -13,3 +13,6 @@
 **Test.** `test_a_key_gives_no_snapshot_of_what_was_undone`, in `bugs/test_keys_and_branches.py`.
 
 **Cost.** After a rollback or a loss, a repeat reads each snapshot that is newer.
+
+**Attempts to break it.** The check of 6788ef8b found EB-1: a snapshot of a paused sandbox's last save was taken for a repeat, so `forkyard fork` failed after any rollback. Those are no longer judged.
+EB-4 is what is left: where a snapshot of the line has been deleted, nothing tells. The record would have to keep the spans that rollbacks have undone. It has a marked test.

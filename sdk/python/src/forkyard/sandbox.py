@@ -6,7 +6,7 @@ import base64
 import os
 import time
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -16,7 +16,7 @@ from ._keys import key_or_new
 from ._transport import new_key, warn_if_untried
 from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
-from .errors import Invalid, SandboxLost, Unavailable
+from .errors import Invalid, NotFound, SandboxLost, Unavailable
 from .grafts import Grafts, digests_of, encode_grafts
 from .ports import AsyncForward
 from .services import Services, encode_services
@@ -508,15 +508,27 @@ class AsyncSnapshot(Uncopied):
 
     async def info(self) -> SnapshotInfo:
         """Reads the snapshot's record."""
-        return decode(SnapshotInfo, await self._transport.call("Yard/GetSnapshot", {"id": self.id}))
+        answer = await self._transport.call("Yard/GetSnapshot", {"id": self.id})
+        if self._digest not in ("", answer["digest"]):
+            raise NotFound(f"the snapshot {self.id} is gone, and its key has given that id to another state")
+        return decode(SnapshotInfo, answer)
+
+    async def _own_id(self) -> str:
+        """Is for the calls that take no digest."""
+        if self._digest:
+            await self.info()
+        return self.id
 
     async def log(self) -> Log:
         """Returns the latest commands that led to this state."""
-        return _wire.log(await self._transport.call("Yard/GetLog", {"id": self.id}))
+        return _wire.log(await self._transport.call("Yard/GetLog", {"id": await self._own_id()}))
 
     async def diff(self, later: AsyncSnapshot | str) -> list[Change]:
         """Lists the files that differ between this snapshot and another."""
-        request, attempts = {"from": self.id, "to": getattr(later, "id", later)}, self._transport.attempts()
+        request, attempts = (
+            {"from": await self._own_id(), "to": getattr(later, "id", later)},
+            self._transport.attempts(),
+        )
         while True:
             try:
                 pages = self._transport.stream("Yard/Diff", request)
@@ -526,12 +538,13 @@ class AsyncSnapshot(Uncopied):
 
     async def publish(self, name: str) -> Image:
         """Makes it an image, processes and all, that `create(name)` starts. It keeps no network and no services."""
-        request = {"name": name, "snapshot": self.id, "key": new_key()}
+        request = {"name": name, "snapshot": await self._own_id(), "key": new_key()}
         return decode(Image, await self._transport.call("Yard/NameImage", request))
 
     async def delete(self) -> None:
         """Removes the snapshot, and succeeds if it is gone."""
-        await self._transport.call("Yard/DeleteSnapshot", {"id": self.id, "key": new_key()})
+        with suppress(NotFound):
+            await self._transport.call("Yard/DeleteSnapshot", {"id": await self._own_id(), "key": new_key()})
 
 
 def limits(

@@ -1,10 +1,13 @@
 """Keys, where a repeat meets a rollback, a deletion or other input."""
 
 import pickle
+import subprocess
 
 import pytest
 
 from forkyard import AlreadyExists, AsyncClient, Interrupted, NotFound, _keys, _wire
+
+from .rig import BINARY
 
 
 @pytest.fixture
@@ -55,15 +58,18 @@ def test_no_input_is_other_input(box):
 
 
 def test_a_handle_gets_no_other_state_under_its_id(yard, box):
-    """OV-1. The id is changed here, as only a restore or a long wait gives one out again."""
+    """OV-1, EB-2. The id is changed here, as only a restore or a long wait gives one out again."""
     old = box.snapshot(key="ready")
     box.write("/later", "")
     later = box.snapshot()
     old._inner.id = later.id
     old = pickle.loads(pickle.dumps(old))
-    for use in old.fork, lambda: later.fork(files={"/opt": old}), lambda: box.rollback(old):
+    others = lambda: later.fork(files={"/opt": old}), lambda: box.rollback(old), lambda: old.publish("stale")
+    for use in old.fork, old.info, old.log, *others:
         with pytest.raises(NotFound, match="another state"):
             use()
+    old.delete()
+    later.info()
 
 
 async def test_an_earlier_sdk_repeats_no_input_of_this_one(yard):
@@ -74,3 +80,23 @@ async def test_an_earlier_sdk_repeats_no_input_of_this_one(yard):
             await box._call("Guest/Input", 0, _keys.derived_key("k", offset), command="k", data=_wire.encode(piece))
         await box._call("Guest/Input", command="k", close=True)
         assert (await command.wait()).stdout == "ab"
+
+
+def test_a_paused_sandbox_that_was_rolled_back_can_be_forked(yard, box):
+    """EB-1."""
+    box.rollback(box.snapshot())
+    box.pause()
+    child = subprocess.run([BINARY, "fork", box.id], check=True, stdout=subprocess.PIPE, text=True).stdout
+    yard.sandbox(child.strip()).destroy()
+
+
+@pytest.mark.known
+@pytest.mark.bug("RD-17", "DID NOT RAISE")
+def test_a_key_gives_no_undone_snapshot_once_the_rollbacks_own_is_deleted(box):
+    """EB-4."""
+    with box.snapshot() as before:
+        box.snapshot()
+        box.snapshot(key="turn")
+        box.rollback(before)
+    with pytest.raises(AlreadyExists):
+        box.snapshot(key="turn")
