@@ -7,10 +7,13 @@
 **Cause.** The ceiling's guard freezes sandboxes, and a thread freezes only when its system call ends. One `read` faults its whole buffer in first.
 
 **Fix.** The filter reports each `read`, `write`, `pread` and `pwrite` of 16 MiB or more. One on a regular file waits, in order, until the host has room for what it may take beside the calls under way.
-That time is the sandbox's wait for a turn, and the call gives way to any stop. A read that has been first for a second counts as made, so that the policy parks others for it.
+A sandbox has one such call at a time. Its wait for others is the host's fault, and the call gives way to any stop. A read that has been first for a second counts as made, so that the policy parks others for it.
 After two minutes in which nothing has moved it goes ahead, as it did before.
 
 **Cost.** The filter now looks at the length of every read and write, which was not timed. A large one can get KN-15's `EINTR`, from a handler without `SA_RESTART`, in the moment before the host has heard of it.
+
+**Attempts to break it.** The check of 4825eda9 found EC-1: one sandbox's failed reads kept pledges of four times its limit, and a neighbour's wait was scored.
+Hence one call at a time, no pledge for a call that will fail, and the report as a fault (`test_failed_large_reads_hold_up_no_neighbour`).
 
 **Still open.** The filter cannot see the lengths of `readv` and `writev`. `MAP_POPULATE` and `mlock` are not admitted either.
 

@@ -48,15 +48,18 @@ func (n *notice) measure() (call LargeCall) {
 	if unix.Stat(file, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || unix.Statfs(file, &fs) != nil {
 		return call
 	}
+	info, _ := tracee.ReadFields(tid, fmt.Sprint("fdinfo/", fd)) // without it, all of the file counts
+	offset := n.args[3]
+	if n.nr == unix.SYS_READ || n.nr == unix.SYS_WRITE {
+		offset = info.Uint("pos", 10)
+	}
+	if n.willFail(info.Uint("flags", 8), offset) {
+		return call
+	}
 	call.Bytes = min(n.args[2], longestTransfer)
 	if n.writes() {
 		call.OfDisk = fs.Type == unix.OVERLAYFS_SUPER_MAGIC
 		return call
-	}
-	offset := n.args[3]
-	if n.nr == unix.SYS_READ {
-		info, _ := tracee.ReadFields(tid, fmt.Sprint("fdinfo/", fd)) // without it, all of the file counts
-		offset = info.Uint("pos", 10)
 	}
 	if call.Bytes = min(call.Bytes, less(uint64(st.Size), offset)); call.Bytes >= leastLargeCall {
 		start := roundUp(n.args[1])
@@ -64,6 +67,13 @@ func (n *notice) measure() (call LargeCall) {
 		call.Bytes = less(call.Bytes, pages(has).bytes())
 	}
 	return call
+}
+
+// willFail is true of the calls that the kernel refuses without counting them.
+func (n *notice) willFail(flags, offset uint64) bool {
+	mode := flags & unix.O_ACCMODE
+	allowed := mode == unix.O_RDWR || n.reads() && mode == unix.O_RDONLY || n.writes() && mode == unix.O_WRONLY
+	return !allowed || flags&unix.O_PATH != 0 || n.args[2] > less(tracee.UserTop, n.args[1]) || int64(offset|(offset+n.args[2])) < 0
 }
 
 func (s *Sandbox) answerLargeCall(n *notice) {
@@ -74,10 +84,18 @@ func (s *Sandbox) answerLargeCall(n *notice) {
 	}
 	s.largeCalls.Add(1)
 	defer s.largeCalls.Add(-1)
-	done := (*admit)(call, func() bool {
+	wait := func() bool {
 		time.Sleep(largeCallPoll)
 		return n.check() == nil && !s.gate.giveWayFor(int(n.tid), n.restart)
-	})
+	}
+	// A sandbox has one at a time, so it is never pledged more than its limit, and waits in the host's line only for others.
+	for !s.hasLargeCall.CompareAndSwap(false, true) {
+		if !wait() {
+			return
+		}
+	}
+	defer s.hasLargeCall.Store(false)
+	done := (*admit)(call, wait)
 	if done == nil {
 		return
 	}

@@ -115,7 +115,8 @@ type Sandbox struct {
 	machine  atomic.Pointer[Machine]
 	admitter atomic.Pointer[Admitter]
 	// largeCalls counts the threads that wait for it, or that it has let go on.
-	largeCalls atomic.Int32
+	largeCalls   atomic.Int32
+	hasLargeCall atomic.Bool
 	// calledOff has the threads whose copy-up has given way to a stop, until they have stopped.
 	calledOff sync.Map
 	filling   sync.Map   // the threads whose files are being filled, or just were

@@ -49,6 +49,23 @@ def test_siblings_that_each_read_a_large_file_in_one_call_take_turns(cluster, re
     expect_no_loss(snapshot.fork(16, queue=60), ["python3", "-c", load])
 
 
+def test_failed_large_reads_hold_up_no_neighbour(cluster):
+    """EC-1"""
+    yard = cluster.start()
+    offender, neighbour = yard.create("base", memory_mb=512), yard.create("base", memory_mb=512)
+    program = """import mmap, os, ctypes
+fd, buffer = os.open("/f", os.O_WRONLY), mmap.mmap(-1, 400 << 20, mmap.MAP_PRIVATE)
+ctypes.CDLL(None).read(fd, ctypes.byref(ctypes.c_char.from_buffer(buffer)), 400 << 20)
+while True: pass"""
+    for box in offender, neighbour:
+        box.exec("truncate -s 400M /f")
+    for _ in range(5):
+        offender.start(["python3", "-c", program])
+    time.sleep(3)
+    call = background(verdict, neighbour.exec, ["python3", "-c", "open('/f', 'rb').read(20 << 20)"])
+    expect("the neighbour's read", answer(call, 90), "")
+
+
 def test_siblings_that_each_write_a_large_file_in_one_call_are_held(cluster):
     cluster.volume("hosts", 4096)
     with cluster.start(memory="3GiB").create("base", memory_mb=1024) as box:
