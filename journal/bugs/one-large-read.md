@@ -18,3 +18,6 @@ Hence one call at a time, no pledge for a call that will fail, and the report as
 **Still open.** The filter cannot see the lengths of `readv` and `writev`. `MAP_POPULATE` and `mlock` are not admitted either.
 
 **Test.** `test_siblings_that_each_read_a_large_file_in_one_call_take_turns`, which was an expected failure. Its form with `readv` still is.
+
+**Also found by that check.** EC-3, a wait for neighbours' memory that was scored, has EC-1's cure; its case was not run again.
+**EC-2 is open, and caused by this fix:** glibc's `fread` and `fwrite` of 17 MiB gave `EINTR` in 5% of calls at 1,000 signals a second, and in none on afa1f0ce. Stubs should repeat them. It has no marked test.

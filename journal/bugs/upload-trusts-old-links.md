@@ -11,3 +11,5 @@
 **Cost.** A link that was made in a grader's image after the rollout began is taken for the rollout's: an upload refuses to go through it, or replaces it.
 
 **Test.** `test_an_upload_follows_no_link_of_a_graft` and `TestAnUploadFollowsNoLinkOfAnOlderSave`, which were expected failures, and `test_an_upload_follows_no_link_of_a_graft_onto_an_image`.
+
+**EC-4 is open, and caused by this fix.** The check of 4825eda9 showed that cost in plain use: with `mounts=` of a snapshot that is older than the image, an upload replaces the image's links anywhere on the disk. A graft's time should count only beneath its path. It has no marked test.
