@@ -10,6 +10,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [An allowed name's address is refused after a park, a pause or a fork](allowed-address-forgotten.md)
 - [Calls that the host answers could be interrupted](answered-calls.md)
 - [Any reply with the status 200 counted as a stored pack](any-200-is-stored.md)
+- [Any command could turn its failure into `Invalid`](any-command-poses-as-a-shell.md)
 - [An archive killed its host, or held it](archive-exhausts-host.md)
 - [Slow readers of one sandbox's archive hold up others' listings](archive-readers-hold-up-listings.md)
 - [Our Harbor provider loses the times of artifacts](artifacts-lose-their-times.md)
@@ -22,6 +23,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Cached file names stopped a host for good, and outlived their sandboxes](cached-names-stop-a-host.md)
 - [A blocked call moved to whatever had its descriptor's number](call-on-a-closed-descriptor.md)
 - [Some calls begin again after a restore](calls-after-restore.md)
+- [After a drain, some calls did not wait for jobs](calls-that-do-not-catch-up.md)
 - [Under musl, a cancellation could be lost](cancel-in-a-stub.md)
 - [A cancelled script of a shell undid all that followed it](cancelled-shell-script.md)
 - [`chmod 644` of a running program, and rarer states of files, made a save impossible to restore](cannot-reopen.md)
@@ -29,6 +31,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Captures took memory that the budget did not count](capture-memory.md)
 - [A capture copied what forked workers shared, got them killed, and succeeded](capture-unshares-workers.md)
 - [Captures of offloaded sandboxes deadlocked each other](captures-deadlock.md)
+- [After a drain, the wait for jobs ended before they had had their time](catch-up-ends-early.md)
 - [A chain of long links holds the daemon](chain-of-long-links.md)
 - [A process's child lost pages that its parent was freeing](child-loses-pages.md)
 - [Children expire before their fork is answered](children-expire-early.md)
@@ -41,16 +44,21 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A collection across an outage of the store stays undecided](collection-across-an-outage.md)
 - [A collection goes on deleting after etcd is restored](collection-outlives-a-restore.md)
 - [A comment among the API keys was a key](comment-is-a-key.md)
+- [A commit's old processes ran in new containers](committed-processes-run-again.md)
+- [A compaction during the store's backup lost untouched saves from it](compaction-during-a-copy.md)
 - [A compaction passes the capacity, and fills the store](compaction-passes-capacity.md)
 - [Compaction destroyed states that a backup of etcd held](compaction-ruins-a-backup.md)
 - [A compose file was not read as Compose reads it](compose-differences.md)
 - [The providers passed over `restart`, `tty` and some links](compose-settings-passed-over.md)
+- [A stall of etcd or a pause used up a trial's time](connectors-clocks-in-a-stall.md)
 - [A late answer replaces the console's open dialog](console-dialog-replaced.md)
 - [The console's errors vanish](console-errors-vanish.md)
 - [The console's fork joins the run that it looks at](console-fork-joins-the-run.md)
 - [The console has no form in Firefox, and a reload signs out](console-key-not-kept.md)
 - [The console misreads some labels and keys, and drops the focus](console-labels-focus-and-keys.md)
 - [The console shows old data as current](console-shows-old-data.md)
+- [A container's exit code and log did not last](container-forgotten.md)
+- [Two creates with one name were both refused](contested-container-name.md)
 - [Making paged memory plain needs the area twice](conversion-needs-room.md)
 - [Copies changed other files, and a cut connection looked whole](copies-and-forwards.md)
 - [Builds gave another image than Docker's, and one could spoil the cache](copy-differs-from-docker.md)
@@ -59,6 +67,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [`forkyard cp` loses modes and hard links](cp-loses-modes.md)
 - [`forkyard cp` let a sandbox write elsewhere on the client's machine](cp-makes-outward-links.md)
 - [CPU clocks and limits began again](cpu-clocks.md)
+- [A gateway's restart ended a shell's turn](cut-ends-a-shells-turn.md)
 - [A forwarded connection that dies with its gateway is scored](cut-inbound-connection-is-scored.md)
 - [E2B's proxy blames the port for a request that we have cut](cut-request-blames-the-port.md)
 - [A program took half of an upload to its port for the whole](cut-upload-looks-whole.md)
@@ -67,6 +76,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Damaged scratch failed every later save](damaged-scratch.md)
 - [A host whose disk has died stays live](dead-disk.md)
 - [Dead TCP sockets came back as something else](dead-tcp-sockets.md)
+- [Default limits were scored through Docker's API, and behind a timeout](default-limits-scored-again.md)
 - [A sandbox can earn an excuse by delaying the start of its own command](delayed-start-is-excused.md)
 - [A new file gets the number of a deleted one that is still held](deleted-files-numbers.md)
 - [`/dev/null` cannot be given a mode](devices-cannot-be-changed.md)
@@ -83,6 +93,8 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A container's end was misreported, and its signals reached too far](docker-main-process.md)
 - [`docker pause` swallowed the report of a fault](docker-pause-swallows-a-fault.md)
 - [Under TLS, docker-py's `exec_run` returns cut output with no error](docker-py-under-tls.md)
+- [Attached output was cut or missing, with no error](docker-run-cut-output.md)
+- [`docker stop`, `pause` and `ps` differed from Docker's](docker-stop-and-pause.md)
 - [Dockerfiles built to another image than Docker's](dockerfile-differences.md)
 - [The test of `doctor` ran two clusters in a guest that could hardly carry one](doctor-beside-a-cluster.md)
 - [After a fork, listings give `.` and `..` wrong inode numbers](dot-entries-after-a-fork.md)
@@ -110,6 +122,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [E2B's `create` from a snapshot asks the registry first](e2b-snapshot-asks-the-registry.md)
 - [Through E2B, our faults still came as timeouts](e2b-timeouts.md)
 - [A host saved into an earlier copy of the store, or into a mistyped bucket of a new cluster](earlier-copy-of-the-store.md)
+- [afa1f0ce's SDK repeated input that a newer one had sent](earlier-sdk-repeats-input.md)
 - [Egress drops a server's early answer to an upload](early-answer-dropped.md)
 - [A pipeline that waited in `splice` could not be paused](earned-faults.md)
 - [A sandbox could earn a fault with its memory](earned-memory-faults.md)
@@ -119,7 +132,11 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A capture that never ended wedged its pause group, `destroy` and the host's shutdown](endless-capture.md)
 - [Errors passed a sandbox's escape sequences to the terminal](errors-drive-the-terminal.md)
 - [An etcd that took no writes cost a host](etcd-without-writes.md)
+- [A pause used up the timeout of Inspect's `exec_remote`](exec-remote-timeout.md)
+- [Replacing an API key lost Docker's execs](exec-sealed-with-the-old-key.md)
+- [A `remove` that had failed landed later](failed-call-lands-later.md)
 - [A restore that failed could let its programs run](failed-restore-runs.md)
+- [A resume that failed left a lost sandbox paused](failed-resume-hides-a-loss.md)
 - [A host's failing disk was scored](failing-disk.md)
 - [Failover is late after an outage of etcd](failover-after-outage.md)
 - [Failover is late beside an etcd that is slow and stalls](failover-beside-a-stalled-etcd.md)
@@ -156,11 +173,14 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A full disk lost writes that had succeeded](full-disk-loses-writes.md)
 - [Nothing refuses the fork that fills etcd](full-etcd.md)
 - [On forkyard up, a full host fences itself](full-host-fences-itself.md)
+- [A store that was full, or failed writes, went unreported and could not be collected](full-store.md)
 - [Some futex calls gave EFAULT](futex-efault.md)
 - [A gateway that faced an empty etcd stayed ready, and found nothing](gateway-on-an-empty-etcd.md)
 - [A caller with no key could use up a gateway's memory](gateway-strangers.md)
 - [Generated code sees other inode numbers](generated-code.md)
+- [A graft after a restore committed a snapshot whose packs were gone](graft-after-a-restore.md)
 - [A rollout makes its grader's fork fail as if the cluster had](graft-does-not-restore.md)
+- [A clean grader scored the files of a harmed job](graft-drops-marks.md)
 - [A graft renumbers files that the rollout never touched](graft-renumbers.md)
 - [A graft hands a descriptor to another file](graft-swaps-an-open-file.md)
 - [A mounted data set takes a fork's room](graft-takes-room.md)
@@ -170,6 +190,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Through E2B, Harbor scores what it should not](harbor-through-e2b.md)
 - [Harbor's own timeout after a pause was scored](harbor-timeout.md)
 - [A stream of events has one try's headers and another's body](headers-of-an-earlier-try.md)
+- [`/healthz` was "ok" with every janitor dead, or with etcd at its quota](health-beside-dead-janitors.md)
 - [A small writer was held for ever](held-for-ever.md)
 - [A held command waited with no error](held-in-silence.md)
 - [A hold for an outage of etcd is scored](hold-without-etcd-is-scored.md)
@@ -178,14 +199,18 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A wait for the host uses up an agent's time, and that is scored](host-uses-up-agents-time.md)
 - [A host that is cut from the store attracts work](host-without-store.md)
 - [Hosts that shared a machine filled it, and died in reclaim](hosts-fill-their-machine.md)
+- [An image's or a build's id gave another worker's image](id-through-a-moving-tag.md)
 - [`NAME:latest` ran, or built on, the wrong image](image-name-spellings.md)
+- [With two janitors and a large store, nothing that an image reached was compacted](images-in-no-part.md)
 - [A published image passed its open network on](images-pass-on-egress.md)
 - [A displaced sandbox never expires](immortal-sandboxes.md)
+- [`image import` cut a name at its first dot](import-cuts-the-name.md)
 - [Imports differed from their images](import-differences.md)
 - [An import from a pipe lacked its first files](import-from-a-pipe.md)
 - [One import of a small tar killed its host](import-memory.md)
 - [An import takes the room that is reserved for pauses](import-passes-capacity.md)
 - [Old and new processes see other inode numbers](inode-numbers.md)
+- [A gateway's outage was scored, for input and for a first caller](input-held-by-an-outage.md)
 - [Streamed input never arrived, and the command timed out](input-that-starves-or-is-dropped.md)
 - [A capture changes the unread input of a terminal with `EXTPROC` or `PARMRK`](input-under-extproc-and-parmrk.md)
 - [With a bounded transcript, Inspect scores a fault in a long sample](inspect-bounded-transcript.md)
@@ -193,27 +218,38 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Inspect's second run got the task as it was before an edit](inspect-stale-task.md)
 - [A build step that we had interrupted was cached](interrupted-build-step.md)
 - [A janitor that starts without `--capacity` lifts the limit for all, even after it has gone](janitor-lifts-the-capacity.md)
+- [A janitor that outlived a restore removed a live trainer's run](janitor-outlives-a-restore.md)
 - [Three small gaps of the protocol](janitor-restarts.md)
+- [A job that ended while the daemon stood still left no mark](job-ends-in-a-standstill.md)
 - [A talkative job waited a minute for a caller that could not come back](job-waits-for-a-caller.md)
 - [The tails of `keep=` are outside the host's limit on output](kept-tails.md)
+- [A key passed for a request that differed](key-for-another-request.md)
 - [A command's key stood for too little](keyed-commands-and-their-input.md)
 - [A fork with a key gave a generation that hid a loss](keyed-forks-and-generations.md)
+- [A keyed command's result went after four minutes](keyed-result-goes-early.md)
+- [A replay across an upgrade gave a snapshot of a later state](keyed-snapshot-across-an-upgrade.md)
 - [`up` replaced a user's keys, a failed rollback lost its sandbox, and a whole backup goes unnoticed](keys-rollbacks-and-whole-backups.md)
 - [Threads in large inherited directories killed lazyfs](large-directories.md)
 - [The last packet of a pipe came back as plain bytes](last-packet-of-a-pipe.md)
+- [A store that answered after 65 s was never heard](late-answers-never-heard.md)
 - [On a crowded machine a sandbox was lost for its copies, and a stop timed out](late-on-a-crowded-machine.md)
 - [Output that went through `tee` was cut off at random](late-output.md)
 - [Three calls forget their keys](late-repeats.md)
 - [A late timerfd was saved as not set](late-timerfd.md)
 - [A call that had been answered acted again](late-tries.md)
+- [A late try by id alone landed after a loss or a rollback](late-try-by-id.md)
 - [Memory that was freed lazily counted again after a move](lazily-freed-memory.md)
 - [Touching or overwriting a loaded library changed its paged data](library-data-follows-copy-up.md)
 - [A capture adds ends of file to lines that end in `VEOL`, and cuts them](lines-that-end-in-veol.md)
 - [An `O_TMPFILE` that had been linked and was still open made a save impossible to restore](linked-tmpfile.md)
+- [A listing that a capture fell into lost `..`](listing-loses-its-dots.md)
+- [E2B's recursive listing gave a part, if its sandbox ended](listing-of-an-ended-sandbox.md)
 - [A directory changed its order](listing-order.md)
 - [A capture drops every ^V beyond the first 4,095 bytes of a terminal's input](literal-next-is-dropped.md)
+- [Lives ended late after a janitor's restart](lives-end-late-after-a-restart.md)
 - [Locks on `/dev/null` and the limit files were shared by all sandboxes of a host](locks-on-shared-inodes.md)
 - [Three races of a capture](locks-terminals-filters.md)
+- [A host gave another cluster's logs](logs-of-another-cluster.md)
 - [`commands` and `forward` never get over a loss](loss-is-told-for-ever.md)
 - [Sandboxes were lost on a full link](lost-on-a-full-link.md)
 - [Through E2B, a lost sample was a timeout, and Harbor's prebuilt templates were not guarded](lost-sample-through-e2b.md)
@@ -223,6 +259,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A file that was mapped again at the same address made a save impossible to restore](mapped-again.md)
 - [A shared mapping kept old bytes if a `chmod` came before the first write](mapping-after-chmod.md)
 - [A shared mapping missed writes through another name](mapping-by-another-name.md)
+- [In a bucket with versions, a day's saves slow a host's restart by minutes](markers-slow-a-start.md)
 - [The memory limit was not always kept](memory-limit-not-kept.md)
 - [More small differences of builds, copies and the E2B layer](more-small-differences.md)
 - [An mremap of several mappings moved some](mremap-of-several.md)
@@ -237,6 +274,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [After a restore of an etcd with users, running hosts do not log in again, and stay dead](no-login-after-a-restore.md)
 - [A label, or a list of two halves, passed `--no-open-egress`](no-open-egress-passed.md)
 - [`save_every` saved nothing while output was being followed](no-saves-while-following.md)
+- [`nohup forkyard exec` passed a hangup on](nohup-passes-a-hangup-on.md)
 - [Three things are shown otherwise than in a container](not-as-in-a-container.md)
 - [Notices piled up in the daemon](notices-pile-up.md)
 - [After an offload, workers that only read were killed](offload-multiplies-workers.md)
@@ -248,6 +286,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Ready events and waiting threads change their order](order-of-events-and-waiters.md)
 - [An outage that used up an agent's time was scored](outage-uses-up-agents-time.md)
 - [An outage of etcd destroyed sandboxes whose owners were renewing them](outage-uses-up-lives.md)
+- [Outages counted towards a life](outages-that-counted.md)
 - [A command outlived its timeout](outlived-timeout.md)
 - [A command waited on its output for a caller that was away, while its timeout ran](output-blocks.md)
 - [Output that a fault kept from its caller was dropped, and that was scored](output-dropped.md)
@@ -262,6 +301,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A batch resume could crash the daemon if one of its sandboxes was waking](panic-in-batch-resume.md)
 - [A park marked robust mutexes in files as left by the dead](park-marks-robust-mutexes.md)
 - [A parked sandbox with a running command never woke](parked-and-never-woken.md)
+- [A parked job slept through a timer of TCP's](parked-behind-a-tcp-timer.md)
 - [A capture cuts text that was pasted into a terminal](pasted-text-is-cut.md)
 - [A pause drops a lookup that is under way](pause-drops-a-lookup.md)
 - [A pause gave up on a sandbox for its size](pause-gives-up-for-size.md)
@@ -269,9 +309,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A pause by label missed the forks that were made during it](pause-misses-forks.md)
 - [A pause by label fails for the destroyed](pause-of-the-destroyed.md)
 - [A pause was refused when others had filled the disk](pause-on-a-full-disk.md)
+- [A pause shortened a wait on the wall clock, and that was scored](pause-shortens-a-wall-clock-wait.md)
+- [A return to a periodic save reset a download, and that was scored](periodic-save-resets-connections.md)
+- [A handle that was pickled while paused never heard of a loss](pickle-forgets-its-pause.md)
 - [Input in pieces went on into an older state](pieces-across-a-loss.md)
 - [A sandbox that had used up its quota of pipe buffers was lost](pipe-quota.md)
 - [E2B's port proxy cut a piece out of a request's body](port-proxy-eats-a-body.md)
+- [A request to a port ended an E2B sandbox's pause](port-request-ends-a-pause.md)
 - [An open `/proc` file of a process that had ended lost the sandbox](proc-files-of-the-dead.md)
 - [/proc/PID/mem gave EIO](proc-mem.md)
 - [The providers scored a kill at a limit that the task never set](providers-score-default-limits.md)
@@ -316,23 +360,31 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Hosts' retries kept a busy store saturated](retries-saturate-a-busy-store.md)
 - [A rollback that failed threw the sandbox's state away](rollback-after-files-alone.md)
 - [A repeated rollback hid a later loss](rollback-repeated-by-its-own-handle.md)
+- [A rollback to a descendant's snapshot forgot keys](rollback-to-a-descendant.md)
 - [Rollbacks fill etcd, and every host freezes](rollbacks-fill-etcd.md)
 - [Root's write clears a setuid bit](root-clears-setuid.md)
+- [A run left its snapshot of an older sandbox behind](run-leaves-a-snapshot.md)
 - [A change to an inherited file with two names makes a salvage fail](salvage-and-hard-links.md)
+- [A salvage dropped the mark of a job that a fault had harmed](salvage-drops-marks.md)
 - [Keyed commands ran again on salvaged files](salvage-forgets-keys.md)
 - [A salvage was given up at the first obstacle](salvage-given-up-too-soon.md)
 - [After a salvage, `upload` follows the sandbox's own links](salvage-trusts-links.md)
 - [Damaged scratch ends a sandbox whose memory is in the store too](saved-memory-is-read-from-scratch.md)
+- [Saves were acknowledged by another store than the one that had been checked](saves-at-a-wrong-endpoint.md)
+- [`save_every` stopped for a job that polled its output](saves-stop-for-a-polling-job.md)
 - [Stopping our scope ended the sandboxes' programs, and that was scored](scope-signals-programs.md)
 - [Two offloads turned a buffer to zeros](second-userfaultfd.md)
 - [A program under ThreadSanitizer cannot be saved with a System V segment](segment-under-sanitizer.md)
 - [Through E2B, a separate verifier scored a trial that had met a fault](separate-verifier-through-e2b.md)
 - [A malformed request to a service is tried again and again](service-bad-header-is-repeated.md)
 - [Requests' headers to a service fill the daemon](service-heads-fill-the-daemon.md)
+- [Processes outlived their command's timeout](session-outlives-its-timeout.md)
+- [After a salvage a shell silently began afresh](shell-after-a-salvage.md)
 - [A shell ran in `/` once its directory had gone, and forgot attributes and options](shell-loses-its-directory.md)
 - [Any user could take over root's shell](shell-state-is-planted.md)
 - [`/dev/.shm` lost attributes, and a directory there refused every capture](shm-attributes.md)
 - [`shmdt` leaves most of a restored segment attached](shmdt-leaves-pieces.md)
+- [A host that was cut off for 4 s held up a service's answer, and that was scored](short-cut-holds-up-an-answer.md)
 - [Reads that wait for more came back short](short-reads.md)
 - [Short silences of lazyfs were overcharged, or missed](short-silence-overcharged.md)
 - [Our slowness ended as a timeout](short-stalls.md)
@@ -342,17 +394,23 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [In Python, a resume by label rolled rollouts back in silence](silent-resume.md)
 - [After a long stall, a job that had nothing to do interrupted the next command](sleeper-taken-for-busy.md)
 - [Names that resolve on the host fail in a sandbox](slow-and-long-dns-answers.md)
+- [A slow pause or resume let its own sandboxes expire](slow-batch-uses-up-lives.md)
 - [A host is very slow before it refuses](slow-before-refusing.md)
 - [A slow first write was called `Uncapturable`](slow-copy-uncapturable.md)
+- [A slow park used up a program's own timeout](slow-park-runs-the-clock.md)
 - [A slow restore fired a command's own timeout](slow-restore.md)
 - [A slow store was scored](slow-store.md)
 - [Small answers that differ after a restore](small-answers-differ.md)
 - [Small errors of the Python SDK](small-client-errors.md)
 - [Slips of the command line and of `upload`](small-client-slips.md)
 - [Small things change in silence](small-silent-changes.md)
+- [Three smaller faults of the clients](smaller-faults-of-clients.md)
 - [Smaller ways to hurt a neighbour](smaller-holes.md)
 - [Copying a smaller library over a loaded one made a pause impossible to resume](smaller-library-never-resumes.md)
+- [verifiers' `snapshot=` dropped the limits that came with it](snapshot-drops-limits.md)
 - [A later snapshot made our providers score a timeout that a pause had used up](snapshot-hides-a-pause.md)
+- [After a restore, a handle forked another state](snapshot-id-given-again.md)
+- [A snapshot's key gave a state that had been undone](snapshot-key-after-a-rollback.md)
 - [A long snapshot uses up a running program's own timeout](snapshot-uses-up-a-timeout.md)
 - [The file of a bound socket is a new one after a restore](socket-file-is-new.md)
 - [Every socket belonged to root after a restore](socket-owner.md)
@@ -388,12 +446,14 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Times and attributes change at a fork](times-and-attributes.md)
 - [An `O_TMPFILE` that has had its name can be given another](tmpfile-linked-twice.md)
 - [`download` joined two versions of a file](torn-download.md)
+- [`docker rmi` of one commit deleted another](two-commits-one-id.md)
 - [Two first writes and a seek stopped a sandbox for good](two-first-writes-deadlock.md)
 - [`raise-level` succeeds beside an older gateway that shares its machine with a newer one](two-gateways-on-a-machine.md)
 - [`etcd.sh` cannot mend two members that have lost their disks, if both start at once](two-lost-disks-of-etcd.md)
 - [A UDP socket with a datagram and an error refuses every save](udp-data-and-error.md)
 - [What waits in a UDP socket comes back changed, or not at all](udp-queue-differs.md)
 - [The shared connection bounded neither headers nor open calls](unbounded-shared-connection.md)
+- [Salvaged files were never checked, and taking missing ones cost the last save](unchecked-salvage.md)
 - [A congested link killed a daemon whose sandboxes were frozen](unconfirmed-deadline.md)
 - [A request that could never be decoded was repeated as an outage](undecodable-request.md)
 - [A Unix socket with an error to report, or a locked file in flight, refuses every save](unix-socket-with-an-error.md)
@@ -430,3 +490,4 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Writes that waited for the store piled up in the daemon](writes-that-wait.md)
 - [A janitor with the wrong store lifts the capacity](wrong-janitor-lifts-the-capacity.md)
 - [A host with the wrong store acknowledged saves into it](wrong-store.md)
+- [After a pause, the memory limit killed a small command in place of the process with the shared memory](wrong-victim-beside-shared-memory.md)

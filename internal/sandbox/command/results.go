@@ -35,7 +35,7 @@ func (c *command) stale(now int64) bool {
 }
 
 // isMain reports whether c is the main command of a container, whose output is its log for as long as it exists.
-func (c *command) isMain() bool { return c.Keyed && c.Info.Tag == api.DockerMark }
+func (c *command) isMain() bool { return c.Keyed && c.Info.GetTag() == api.DockerMark }
 
 func (c *command) keptBytes() (size uint64) {
 	for i := range c.outputs {

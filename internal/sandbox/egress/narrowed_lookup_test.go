@@ -33,6 +33,7 @@ func TestNarrowingToNamesEndsLookupsOverTCP(t *testing.T) {
 	})}
 	n := NewNetwork(t.Context(), Config{Fenced: func() bool { return false }, Host: &Host{}})
 	n.relay = &relay{life: t.Context(), network: n}
+	n.relay.policy.Store(&Policy{})
 	jail, dialErr := net.Dial("tcp4", serve(n.relay.resolveTCP).String())
 	query, err := (&dnsmessage.Message{Questions: []dnsmessage.Question{{Name: dnsmessage.MustNewName("secret.test."), Type: dnsmessage.TypeA}}}).Pack()
 	if err := errors.Join(dialErr, err); err != nil {
