@@ -221,7 +221,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 		MonotonicNs: int64(at.clocks.Monotonic), BoottimeNs: int64(at.clocks.Boottime), Disk: s.Disks.growth.after(s.Disks.main.Used(), at.tree),
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 
-		LeftImageUnixNs: s.leftImage.UnixNano(), Requests: at.requests, KnownNames: s.saveKnownNames(),
+		LeftImageUnixNs: s.leftImage.UnixNano(), GraftsLeftImage: s.graftsLeftImage, Requests: at.requests, KnownNames: s.saveKnownNames(),
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)

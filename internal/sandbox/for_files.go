@@ -13,7 +13,7 @@ import (
 func (s *Sandbox) Files() *files.Calls {
 	return &files.Calls{
 		Sandbox: forFiles{s}, Host: s.rt.files, Turn: &s.fileTurn, User: s.spec.User, Workdir: s.spec.Workdir,
-		Tree: s.Disks.tree, LeftImage: s.leftImage,
+		Tree: s.Disks.tree, LeftImage: s.leftImage, GraftsLeftImage: s.graftsLeftImage,
 	}
 }
 

@@ -31,16 +31,11 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 	if g.inUse, err = process.PathsInUse(state.Processes); err == nil {
 		err = g.addAll(ctx, grafts, sources)
 	}
-	var left int64
-	if err == nil {
-		left, err = graftsLeftImage(ctx, r, grafts, sources)
+	if err == nil && at >= level.Three {
+		err = noteGraftsLeftImage(ctx, r, state, grafts, sources)
 	}
-	if err == nil {
-		state.LeftImageUnixNs, err = leftImageOf(ctx, r, manifest, state)
-	}
-	state.LeftImageUnixNs = earliest(state.LeftImageUnixNs, left)
-	if at >= level.Three && left != 0 { // for an image, whose own time does not count
-		state.Version, state.GraftsLeftImageUnixNs, state.Unfurnished = uint32(at), left, !hasRun(manifest, state)
+	if len(state.GraftsLeftImage) > 0 {
+		state.Version, state.Grafted, state.Unfurnished = max(state.Version, uint32(at)), true, !hasRun(manifest, state)
 	}
 	if state.Disk != nil {
 		state.Disk.graft(g.files.DataBytes() - manifest.Files.DataBytes())

@@ -2,7 +2,9 @@ package sandbox
 
 import (
 	"context"
+	"maps"
 	"math"
+	"path"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,8 +14,8 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// An upload follows only the links that are older than the moment at which the sandbox, an ancestor, or the source of a
-// graft left its image. See journal/copies.md. Such times are in Unix nanoseconds, and zero is none.
+// An upload follows only the links that are older than the moment at which the sandbox or an ancestor left its image, and
+// beneath a graft, at which its source did. See journal/copies.md. Such times are in Unix nanoseconds, and zero is none.
 
 func earliest(a, b int64) int64 {
 	if a == 0 || b == 0 {
@@ -46,25 +48,33 @@ func hasRun(manifest *snapshot.Manifest, state *State) bool {
 	return len(manifest.State) > 0 && !state.Unfurnished && !state.hasOnlyMarks()
 }
 
-// graftsLeftImage returns the earliest such moment of the sources that are no images.
-func graftsLeftImage(ctx context.Context, r snapshot.Reader, grafts []*api.Graft, sources []snapshot.Root) (first int64, _ error) {
+// noteGraftsLeftImage gives onto that moment of each source that is no image.
+func noteGraftsLeftImage(ctx context.Context, r snapshot.Reader, onto *State, grafts []*api.Graft, sources []snapshot.Root) error {
+	times := map[string]int64{}
+	maps.Copy(times, onto.GraftsLeftImage)
 	for i, source := range sources {
 		if grafts[i].GetImage() != "" {
 			continue
 		}
 		manifest, err := snapshot.Open(ctx, r, source)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		state := &State{}
 		_ = proto.Unmarshal(manifest.State, state) // its files are of use all the same
 		left, err := leftImageOf(ctx, r, manifest, state)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		first = earliest(first, earliest(left, state.GraftsLeftImageUnixNs))
+		for _, nested := range state.GraftsLeftImage {
+			left = earliest(left, nested)
+		}
+		if left != 0 {
+			times[path.Clean(grafts[i].Path)] = left
+		}
 	}
-	return first, nil
+	onto.GraftsLeftImage = times
+	return nil
 }
 
 // leaveImage comes before anything is made of state. Whoever may start an image need not be one who may know how it
@@ -80,5 +90,17 @@ func leaveImage(state *State, fromImage bool) time.Time {
 			c.Entry = nil
 		}
 	}
-	return time.Unix(0, earliest(left, state.GraftsLeftImageUnixNs))
+	if fromImage && !state.Grafted {
+		state.GraftsLeftImage = nil
+	}
+	return time.Unix(0, left)
+}
+
+// firstLeftImage is for a salvage, which keeps one moment for the whole disk.
+func (s *Sandbox) firstLeftImage() int64 {
+	first := s.leftImage.UnixNano()
+	for _, left := range s.graftsLeftImage {
+		first = earliest(first, left)
+	}
+	return first
 }

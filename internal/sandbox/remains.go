@@ -67,7 +67,7 @@ func (ds *Disks) bequeath() {
 	fd, layer, err := ds.main.Remains()
 	if err == nil {
 		defer unix.Close(fd)
-		note, _ := json.Marshal(remains{ds.will.manifest, diskBytes(s.limits), layer, s.leftImage.UnixNano(), s.id, ds.will.child}) // it has only numbers and text
+		note, _ := json.Marshal(remains{ds.will.manifest, diskBytes(s.limits), layer, s.firstLeftImage(), s.id, ds.will.child}) // it has only numbers and text
 		ds.will.revoke, err = ds.will.bequeath(fd, note)
 	}
 	if err != nil {

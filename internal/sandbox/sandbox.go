@@ -44,6 +44,8 @@ type Sandbox struct {
 	inheritedMemory int64
 	// leftImage is when it or an ancestor was started from an image.
 	leftImage time.Time
+	// graftsLeftImage is as in State.
+	graftsLeftImage map[string]int64
 	// knownNames outlives each jail, as programs keep addresses.
 	knownNames egress.KnownNames
 	fromImage  bool // see Options

@@ -149,6 +149,7 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 		s.limits.Processes = levelOneProcesses
 	}
 	s.fromImage, s.leftImage = opts.FromImage, leaveImage(state, opts.FromImage)
+	s.graftsLeftImage = state.GraftsLeftImage
 	if !opts.FromImage || state.Needs != "" { // without needs it has no processes
 		s.loadKnownNames(state.KnownNames)
 	}

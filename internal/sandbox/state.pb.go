@@ -45,9 +45,11 @@ type State struct {
 	// When it or an ancestor was started from an image. What has changed since is not the image's own. A build may drop this.
 	LeftImageUnixNs int64                  `protobuf:"varint,60,opt,name=left_image_unix_ns,json=leftImageUnixNs,proto3" json:"left_image_unix_ns,omitempty"`
 	Requests        []*service.OpenRequest `protobuf:"bytes,140,rep,name=requests,proto3" json:"requests,omitempty"`
-	// From level 3, in what a graft has made: the earliest left_image_unix_ns of its sources, and whether it was made of an image with no state.
-	GraftsLeftImageUnixNs int64 `protobuf:"varint,240,opt,name=grafts_left_image_unix_ns,json=graftsLeftImageUnixNs,proto3" json:"grafts_left_image_unix_ns,omitempty"`
-	Unfurnished           bool  `protobuf:"varint,241,opt,name=unfurnished,proto3" json:"unfurnished,omitempty"`
+	// From level 3: the left_image_unix_ns of the sources of its grafts, by the paths that those have.
+	GraftsLeftImage map[string]int64 `protobuf:"bytes,242,rep,name=grafts_left_image,json=graftsLeftImage,proto3" json:"grafts_left_image,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From level 3: a graft has made it; and of an image with no state.
+	Grafted     bool `protobuf:"varint,243,opt,name=grafted,proto3" json:"grafted,omitempty"`
+	Unfurnished bool `protobuf:"varint,241,opt,name=unfurnished,proto3" json:"unfurnished,omitempty"`
 	// What its processes have looked up, the oldest first. From level 3.
 	KnownNames    []*KnownName `protobuf:"bytes,150,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -175,11 +177,18 @@ func (x *State) GetRequests() []*service.OpenRequest {
 	return nil
 }
 
-func (x *State) GetGraftsLeftImageUnixNs() int64 {
+func (x *State) GetGraftsLeftImage() map[string]int64 {
 	if x != nil {
-		return x.GraftsLeftImageUnixNs
+		return x.GraftsLeftImage
 	}
-	return 0
+	return nil
+}
+
+func (x *State) GetGrafted() bool {
+	if x != nil {
+		return x.Grafted
+	}
+	return false
 }
 
 func (x *State) GetUnfurnished() bool {
@@ -448,7 +457,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xb1\x05\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xb0\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -463,11 +472,15 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x04room\x18\x1f \x01(\v2\x1a.forkyard.sandbox.DiskRoomR\x04room\x12$\n" +
 	"\x0etop_bit_inodes\x18( \x01(\bR\ftopBitInodes\x12+\n" +
 	"\x12left_image_unix_ns\x18< \x01(\x03R\x0fleftImageUnixNs\x12:\n" +
-	"\brequests\x18\x8c\x01 \x03(\v2\x1d.forkyard.sandbox.OpenRequestR\brequests\x129\n" +
-	"\x19grafts_left_image_unix_ns\x18\xf0\x01 \x01(\x03R\x15graftsLeftImageUnixNs\x12!\n" +
+	"\brequests\x18\x8c\x01 \x03(\v2\x1d.forkyard.sandbox.OpenRequestR\brequests\x12Y\n" +
+	"\x11grafts_left_image\x18\xf2\x01 \x03(\v2,.forkyard.sandbox.State.GraftsLeftImageEntryR\x0fgraftsLeftImage\x12\x19\n" +
+	"\agrafted\x18\xf3\x01 \x01(\bR\agrafted\x12!\n" +
 	"\vunfurnished\x18\xf1\x01 \x01(\bR\vunfurnished\x12=\n" +
 	"\vknown_names\x18\x96\x01 \x03(\v2\x1b.forkyard.sandbox.KnownNameR\n" +
-	"knownNames\"9\n" +
+	"knownNames\x1aB\n" +
+	"\x14GraftsLeftImageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"9\n" +
 	"\tKnownName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\"\xf6\x01\n" +
@@ -502,30 +515,32 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_sandbox_state_proto_goTypes = []any{
 	(*State)(nil),                // 0: forkyard.sandbox.State
 	(*KnownName)(nil),            // 1: forkyard.sandbox.KnownName
 	(*Agenda)(nil),               // 2: forkyard.sandbox.Agenda
 	(*DiskRoom)(nil),             // 3: forkyard.sandbox.DiskRoom
 	(*DiskGrowth)(nil),           // 4: forkyard.sandbox.DiskGrowth
-	nil,                          // 5: forkyard.sandbox.Agenda.WallDeadlinesEntry
-	(*command.CommandTable)(nil), // 6: forkyard.sandbox.CommandTable
-	(*service.OpenRequest)(nil),  // 7: forkyard.sandbox.OpenRequest
+	nil,                          // 5: forkyard.sandbox.State.GraftsLeftImageEntry
+	nil,                          // 6: forkyard.sandbox.Agenda.WallDeadlinesEntry
+	(*command.CommandTable)(nil), // 7: forkyard.sandbox.CommandTable
+	(*service.OpenRequest)(nil),  // 8: forkyard.sandbox.OpenRequest
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	6, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	7, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
 	4, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
 	2, // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
 	3, // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
-	7, // 4: forkyard.sandbox.State.requests:type_name -> forkyard.sandbox.OpenRequest
-	1, // 5: forkyard.sandbox.State.known_names:type_name -> forkyard.sandbox.KnownName
-	5, // 6: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 4: forkyard.sandbox.State.requests:type_name -> forkyard.sandbox.OpenRequest
+	5, // 5: forkyard.sandbox.State.grafts_left_image:type_name -> forkyard.sandbox.State.GraftsLeftImageEntry
+	1, // 6: forkyard.sandbox.State.known_names:type_name -> forkyard.sandbox.KnownName
+	6, // 7: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -539,7 +554,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

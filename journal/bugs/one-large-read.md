@@ -20,4 +20,5 @@ Hence one call at a time, no pledge for a call that will fail, and the report as
 **Test.** `test_siblings_that_each_read_a_large_file_in_one_call_take_turns`, which was an expected failure. Its form with `readv` still is.
 
 **Also found by that check.** EC-3, a wait for neighbours' memory that was scored, has EC-1's cure; its case was not run again.
-**EC-2 is open, and caused by this fix:** glibc's `fread` and `fwrite` of 17 MiB gave `EINTR` in 5% of calls at 1,000 signals a second, and in none on afa1f0ce. Stubs should repeat them. It has no marked test.
+**EC-2 is open, and caused by this fix:** glibc's `fread` and `fwrite` of 17 MiB gave `EINTR` in 5% of calls at 1,000 signals a second, and in none on afa1f0ce. Stubs should repeat them, which takes a new edition. `test_no_signal_fails_a_large_read_of_a_file` is expected to fail.
+The fix stays, as we judge the old bug worse: it lost every sibling in plain use, and this takes a signal within microseconds of such a call, in a program that does not repeat it.

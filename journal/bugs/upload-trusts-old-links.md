@@ -6,10 +6,10 @@
 
 **Cause.** A link is taken for the image's if its `ctime` is before the time at which the sandbox left its image. A graft brings another line's times, and a save of 4cffd5c6 has no such time.
 
-**Fix.** A graft takes the earliest time of its sources. Onto an image, that needs two fields of level 3. For a save with no time, it is the earliest `ctime` of the three files in `/etc` that were furnished then.
+**Fix.** From level 3 a state has the time of each graft's source, which counts beneath that graft's path. For a save with no time, it is the earliest `ctime` of the three files in `/etc` that were furnished then.
 
-**Cost.** A link that was made in a grader's image after the rollout began is taken for the rollout's: an upload refuses to go through it, or replaces it.
+**Cost.** A salvage keeps only the earliest of those times, for the whole disk. An upload then refuses to go through a newer link of the image, or replaces it.
 
 **Test.** `test_an_upload_follows_no_link_of_a_graft` and `TestAnUploadFollowsNoLinkOfAnOlderSave`, which were expected failures, and `test_an_upload_follows_no_link_of_a_graft_onto_an_image`.
 
-**EC-4 is open, and caused by this fix.** The check of 4825eda9 showed that cost in plain use: with `mounts=` of a snapshot that is older than the image, an upload replaces the image's links anywhere on the disk. A graft's time should count only beneath its path. It has no marked test.
+**Attempts to break it.** The first fix used the earliest time for every disk. The check of 4825eda9 found EC-4: with `mounts=` of a snapshot that was older than the image, an upload replaced the image's links. `test_an_older_mount_leaves_the_images_links_trusted` shows it.

@@ -1,7 +1,7 @@
 # Checks of 81adfa8a
 
 Three models that had not written the code checked the core (RD), the clients and connectors (CY), and the operator's tools and storage (OU), on one busy machine.
-**All of these finds are open,** and have no marked test or entry of their own yet. CY-1, CY-19 and CY-20 are also RD-3, RD-6 and RD-5.
+Each has an entry in [bugs](../bugs/README.md), and what is left of them is in the known issues. Their scripts were lost before the fixes were made, so each test was written from its line below, and no script was run again. CY-1, CY-19 and CY-20 are also RD-3, RD-6 and RD-5.
 
 Each passes with its trigger left out. No real Docker or E2B was run beside them. A record of about 10,800 entries under 278 faults found none of them.
 

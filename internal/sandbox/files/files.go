@@ -54,6 +54,8 @@ type Calls struct {
 	Tree snapshot.Tree
 	// LeftImage is when it or an ancestor was started from an image.
 	LeftImage time.Time
+	// GraftsLeftImage has the same, in Unix nanoseconds, for the source of each graft, by its path.
+	GraftsLeftImage map[string]int64
 }
 
 // call runs f on an absolute path, once for each key that is not empty. lastFlag is O_NOFOLLOW if f leaves a link at the end alone.

@@ -102,8 +102,14 @@ func checkEntry(h *tar.Header, room int64) error {
 }
 
 // follows reports whether a link is trusted. Making one, or moving one, sets its ctime.
-func (u *unpacker) follows(link *unix.Stat_t) bool {
-	return u.Links == api.WriteArchiveRequest_FOLLOW || time.Unix(link.Ctim.Unix()).Before(u.calls.LeftImage.Add(-coarseTick))
+func (u *unpacker) follows(name string, link *unix.Stat_t) bool {
+	left := u.calls.LeftImage.UnixNano()
+	for top, sourceLeft := range u.calls.GraftsLeftImage {
+		if strings.HasPrefix(name+"/", strings.TrimSuffix(top, "/")+"/") {
+			left = min(left, sourceLeft)
+		}
+	}
+	return u.Links == api.WriteArchiveRequest_FOLLOW || time.Unix(link.Ctim.Unix()).Before(time.Unix(0, left).Add(-coarseTick))
 }
 
 func (u *unpacker) replacesAll() bool { return u.Links == api.WriteArchiveRequest_REPLACE }
@@ -154,7 +160,7 @@ func (u *unpacker) enter(parent, base string, mayReplace bool) (string, error) {
 	case errors.Is(err, unix.ENOENT):
 	case err != nil || st.Mode&unix.S_IFMT == unix.S_IFDIR:
 		return name, err
-	case target != "" && (u.replacesAll() && !mayReplace || !u.replacesAll() && u.follows(&st)):
+	case target != "" && (u.replacesAll() && !mayReplace || !u.replacesAll() && u.follows(name, &st)):
 		if u.links++; u.links > maxLinks {
 			return "", unix.ELOOP
 		}
@@ -254,7 +260,7 @@ func (u *unpacker) place(name string) (string, error) {
 		}
 		found = path.Join(dir, base)
 		st, target, _ := u.root.look(found) // using it meets any failure again
-		if target == "" || u.replacesAll() || !u.follows(&st) {
+		if target == "" || u.replacesAll() || !u.follows(found, &st) {
 			return found, nil
 		}
 		if end, _ := u.root.resolve(found, 0, &u.steps); isOffDisk(end) {

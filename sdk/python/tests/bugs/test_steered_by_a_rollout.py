@@ -68,3 +68,12 @@ def test_an_upload_is_not_failed_by_a_directory_with_a_files_name(yard, sent):
     box = yard.create("base")
     control(verdict(box.exec, "mkdir -p /repo/tests/check"), "")
     expect("the upload", outcome(box.upload, sent, "/repo"), "done")
+
+
+def test_an_older_mount_leaves_the_images_links_trusted(yard, sent):
+    """EC-4"""
+    kit = snapshot_after(yard, "mkdir /kit")
+    snapshot_after(yard, "mkdir /repo /real; ln -s /real /repo/tests; sleep 0.1").publish("newer-than-its-kit")
+    box = yard.create("newer-than-its-kit", mounts={"/kit": (kit, "/kit")})
+    box.upload(sent, "/repo")
+    expect("the upload", verdict(box.exec, "find /real /repo -type f"), "/real/check")
