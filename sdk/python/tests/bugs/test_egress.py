@@ -146,3 +146,9 @@ print(sum(s.connect_ex(({SERVER!r}, 80)) == 0 for s in held))
     for _ in range(8):
         begin(yard.create("base", network=True), program % 192 + "midway()")  # together, all that they may have
     expect("a bystander's 15 connections", run(yard.create("base", network=True), program % 15), "15", "excused")
+
+
+@pytest.mark.bug("CX-7", "UDP's port 53: EADDRINUSE")
+def test_a_sandbox_with_egress_can_bind_the_resolvers_udp_port(yard):
+    program = "print(error_of(lambda: socket.socket(type=socket.SOCK_DGRAM).bind(('', 53))))"
+    expect("UDP's port 53", run(yard.create("base", network=True), program), "None")
