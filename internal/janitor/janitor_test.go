@@ -224,7 +224,7 @@ func TestRestoredEtcdStopsCollectionUntilFsck(t *testing.T) {
 	if err := y.ledger.Commit(y.ctx, ledger.Commit{By: y.host, Upload: upload}); !errors.Is(err, ledger.ErrDead) {
 		t.Fatalf("an old incarnation committed: %v", err)
 	}
-	if res := must(y.Fsck(y.ctx, new(api.FsckRequest))); len(res.Missing) == 0 || len(res.Leaked) != 1 {
+	if res := must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true})); len(res.Missing) == 0 || len(res.Leaked) != 1 {
 		t.Fatal(res)
 	}
 	wantNothingDeleted(t, y.Janitor, store, errRestored)

@@ -46,9 +46,11 @@ func TestOfTwoCopiesOnlyOneIsProvedHoweverManyStartAtOnce(t *testing.T) {
 		f := setUpOn(t, kvtest.New())
 		a, b := f.copies(t)
 		errs := make([]error, 20)
+		var ledgers []*Ledger
 		var all sync.WaitGroup
 		for i := range errs {
 			l := f.otherProcess(t)
+			ledgers = append(ledgers, l)
 			all.Go(func() {
 				store := slowPuts{[]blob.Store{a, b}[i%2]}
 				if errs[i] = l.ProveStore(f.ctx, store); errors.Is(errs[i], ErrUnmarked) { // as a janitor does
@@ -61,6 +63,9 @@ func TestOfTwoCopiesOnlyOneIsProvedHoweverManyStartAtOnce(t *testing.T) {
 		for i, err := range errs {
 			if won := (i%2 == 0) == (errs[0] == nil); won && err != nil || !won && !errors.Is(err, ErrWrongStore) {
 				t.Fatal(errs)
+			}
+			if again := ledgers[i].ProveStore(f.ctx, []blob.Store{a, b}[i%2]); (again == nil) != (err == nil) {
+				t.Fatalf("process %d had %v, and its proof now gives %v", i, err, again)
 			}
 		}
 	})

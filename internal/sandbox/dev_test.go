@@ -1,7 +1,7 @@
 package sandbox
 
 import (
-	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
@@ -32,16 +32,16 @@ print(*(log.recv(999).split()[-1].decode() for _ in range(2)))`
 // US-6
 func TestASandboxsDevicesAreItsOwn(t *testing.T) {
 	const describe = "stat -c '%a %u:%g' /dev/zero /dev/null"
-	hosts, err := os.Stat("/dev/zero")
+	hosts, err := exec.Command("sh", "-c", describe).Output()
 	check(t, err)
 	y := newYard(t)
 	b := y.create(t, nil)
 	b.must(&api.ExecRequest{Script: "exec sleep 600 </dev/zero >/dev/null", User: "nobody", Background: true})
 	b.sh("until grep -qsx sleep /proc/*/comm; do sleep 0.02; done; chmod 0 /dev/zero /dev/null; chown 7:8 /dev/zero")
 	equal(t, y.create(t, nil).sh(describe), "666 0:0\n666 0:0\n")
-	after, err := os.Stat("/dev/zero")
+	after, err := exec.Command("sh", "-c", describe).Output()
 	check(t, err)
-	equal(t, after.Mode(), hosts.Mode())
+	equal(t, string(after), string(hosts))
 	equal(t, b.move(y).sh(describe), "0 7:8\n0 0:0\n")
 }
 

@@ -22,3 +22,5 @@ Now our clients also leave when a call is cancelled or its reader stops. They ma
 A command that does wait over a second for a caller that is away or stuck marks its session, so other commands are `Interrupted`.
 
 `test_a_job_runs_on_once_its_caller_has_read_enough` and `TestNoCallOverlooksAJob/CN-15` failed without the fix.
+
+**CY-12's fix narrows a promise.** A caller that has cancelled was waited for a minute, and now for half a second. If its job has got 32 MiB ahead, one that comes back gets only the last 8 MiB, with `LimitExceeded`.

@@ -138,6 +138,10 @@ func TestADrillOnTheRealStoreHarmsNothing(t *testing.T) {
 	if out, err := drill.run("fsck", "--take-over"); err == nil || !strings.Contains(out, "stop its janitors") {
 		t.Fatal("the drill has taken the store over")
 	}
+	briefly(drill.importBare)
+	if _, err := drill.run("gc"); err == nil {
+		t.Fatal("the drill may collect after its refusal")
+	}
 	drill.shutDown()
 
 	must(s.run("gc"))(t)

@@ -24,6 +24,8 @@ func TestAHostOnAnEarlierCopyOfTheStoreTakesNoWork(t *testing.T) {
 	s.startHost("moved", "new")
 	check(t, s.importBare(t.Context()))
 	s.awaitProblem("host stale: its store is not the one")
+	s.startHost("late", "old")
+	s.awaitProblem("host late: its store is not the one")
 }
 
 // OP-13.

@@ -15,14 +15,15 @@ from ports import reserve_address
 from forkyard import Client, ForkyardError
 from forkyard._container import IDLE, Container, Healthcheck, Trial
 
-from .rig import background, stopped, until
+from .rig import background, until
 
 pytestmark = pytest.mark.known
 
 
 def stall_etcd(cluster, seconds):
     os.kill(cluster.up.pid, signal.SIGSTOP)
-    until(lambda: stopped(cluster.up.pid), "etcd to stop")
+    threads = Path(f"/proc/{cluster.up.pid}/task")
+    until(lambda: all(") T " in stat.read_text() for stat in threads.glob("*/stat")), "etcd to stop")
     timer = threading.Timer(seconds, os.kill, (cluster.up.pid, signal.SIGCONT))
     timer.start()
     return timer

@@ -206,6 +206,7 @@ WEIGHTS = {
 
 @pytest.mark.known
 @pytest.mark.parametrize("seed", [int(os.environ.get("FORKYARD_SEED", "1"))])
+@pytest.mark.timeout(900)
 async def test_drawn_calls_do_as_the_model_does(seed):
     with contextlib.closing(Cluster()) as cluster:
         onlooker = cluster.start()

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from forkyard import CommandTimeout
+from forkyard import CommandTimeout, Interrupted
 
 from .outside import SERVER, Outside
 from .rig import begin, expect, finish, until, verdict
@@ -14,12 +14,14 @@ from .rig import begin, expect, finish, until, verdict
 
 def test_a_timeout_leaves_nothing_of_a_session_that_makes_groups(yard):
     """RE-4."""
-    runner = "echo $$; timeout 600 bash -c 'for i in {1..400}; do timeout 600 sleep 500 & sleep .003; done; wait'; :"
+    runner = "timeout 600 bash -c 'for i in {1..400}; do timeout 600 sleep 500 & sleep .003; done; wait'; :"
     with yard.create("base", memory_mb=512) as box:
         for _ in range(3):
-            with pytest.raises(CommandTimeout) as killed:
-                box.exec(runner, timeout=1)
-            gone = f"while pgrep -s {int(killed.value.stdout)} >/dev/null; do sleep 0.1; done"
+            command = box.start(runner, timeout=1)
+            with pytest.raises((CommandTimeout, Interrupted)):
+                command.wait()
+            verdict(box.exec, "true")  # which hears of any stall of a busy machine
+            gone = f"while pgrep -s {command.pid} >/dev/null; do sleep 0.1; done"
             expect("the wait for the session's end", verdict(box.exec, gone, timeout=30), "")
 
 

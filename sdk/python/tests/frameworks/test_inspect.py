@@ -180,6 +180,7 @@ def test_a_remote_commands_timeout_is_scored_only_without_a_pause(tmp_path, monk
             id = (await sandbox().connection()).container
 
             sandbox().as_type(Provider)._trial._timed_from -= 9999  # so that a busy machine is no excuse
+            await sandbox().exec_remote(["true"], stream=False)  # the first installs its server
             poll = ExecRemoteProcess._poll
 
             async def poll_and_pause(process):
@@ -193,7 +194,7 @@ def test_a_remote_commands_timeout_is_scored_only_without_a_pause(tmp_path, monk
             monkeypatch.setattr(ExecRemoteProcess, "_poll", poll_and_pause)
             monkeypatch.setattr(ExecRemoteProcess, "_server_wait", lambda _: 0)
             if times_out:
-                options = ExecRemoteAwaitableOptions(timeout=6, poll_interval=9999)
+                options = ExecRemoteAwaitableOptions(timeout=20, poll_interval=9999)
                 with pytest.raises(TimeoutError):
                     await sandbox().exec_remote(["sleep", "1h"], options, stream=False)
             else:
