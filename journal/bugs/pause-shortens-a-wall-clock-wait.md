@@ -1,6 +1,6 @@
 # A pause shortened a wait on the wall clock, and that was scored
 
-**Status.** Fixed.
+**Status.** RE-1 is fixed. RE-7 is open.
 
 **Ids.** RE-1, RE-7. **Found by** the independent check of 3375b683.
 
@@ -8,8 +8,10 @@
 
 **Cause.** Only a time that had passed at the resume counted, and none of a process with such a request.
 
-**Fix.** The command keeps the time, and is `Interrupted` if it runs until then. The exception for requests is gone. Below level 3, a second pause forgets a time that has not come, unless it is still waited for.
+**Fix.** The command keeps the time, and is `Interrupted` if it runs until then. Below level 3, a second pause forgets a time that has not come, unless it is still waited for.
 
-**Test.** `test_a_wait_on_the_wall_clock_that_a_pause_has_shortened_is_not_scored`, in `bugs/test_ends_of_commands.py`. For RE-7, `test_a_wall_clock_wait_of_a_process_with_a_request_open_is_not_scored`.
+**Test.** `test_a_wait_on_the_wall_clock_that_a_pause_has_shortened_is_not_scored`, in `bugs/test_ends_of_commands.py`. For RE-7, `test_a_wall_clock_wait_of_a_process_with_a_request_open_is_not_scored` is expected to fail.
 
 **Cost.** A long command is `Interrupted` even if that wait ended early and well, as nothing shows how it ended.
+
+**What failed.** For RE-7 the exception for requests was removed. That interrupted every agent whose runtime always waits for some time on the wall clock, at each preemption (`test_the_wall_clocks_leap_is_a_slow_answer`), so it was put back.

@@ -9,3 +9,5 @@
 **What is left.** A shell that has not run since the upgrade has no key.
 
 **Test.** `test_a_shell_says_that_a_salvage_has_lost_its_state`, which failed without the fix.
+
+**CI-9, which this fix caused.** CI of ee07c278 found it: a script that overtook a shell's first, before that had written to its files, was told that the state had gone. The host now leaves that trace itself (`test_a_shell_whose_first_script_left_no_trace_has_lost_nothing`).

@@ -54,7 +54,8 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	tag := req.Tag
 	if req.Shell != "" {
 		shell := shellTag(req.Shell, program.UID)
-		if tag = cmp.Or(tag, shell); !t.shellHasRun(shell) {
+		isNew, own := !t.shellHasRun(shell), shellFiles(req.Shell, program.UID)
+		if tag = cmp.Or(tag, shell); isNew {
 			if err := t.Sandbox.LeaveKey(shellKey(shell)); err != nil {
 				return api.Errorf(api.Unavailable, "cannot note the shell: %v", err)
 			}
@@ -64,8 +65,12 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 				}
 			}()
 		}
-		if err := r.Jail.MakePrivate(t.Life, program.UID, program.GID, shellFiles(req.Shell, program.UID)...); err != nil {
-			return t.spawnError(r, "a shell", program.Dir, err)
+		failed := r.Jail.MakePrivate(t.Life, program.UID, program.GID, own...)
+		if failed == nil && isNew { // the trace that checkState looks for, as the script may be overtaken or killed before it leaves one
+			failed = r.Jail.Resize(t.Life, own[len(own)-1], 1)
+		}
+		if failed != nil {
+			return t.spawnError(r, "a shell", program.Dir, failed)
 		}
 	}
 	shown := req.Argv

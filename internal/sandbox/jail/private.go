@@ -69,5 +69,13 @@ func (j *Jail) replaceFile(ctx context.Context, path string, uid, gid uint32) er
 	return err
 }
 
+// Resize sets the size of a file that MakePrivate has made.
+func (j *Jail) Resize(ctx context.Context, path string, size int) error {
+	t := j.factory.newTable()
+	t.call(StepMakeFile, unix.SYS_TRUNCATE, path, size)
+	_, err := j.run(ctx, t, nil)
+	return err
+}
+
 // StepMakeFile is the What of MakePrivate's CallError.
 const StepMakeFile = "make a file"

@@ -139,8 +139,9 @@ func (c *capture) busySessions() (sessions []uint32) {
 func (c *capture) wallDeadlines() map[uint32]int64 {
 	byPID := map[int32]*state.Process{}
 	deadlines := map[uint32]int64{}
+	askers := c.state.Files.Askers() // to them a pause is a slow answer, and package service reports it if they give up
 	note := func(pid int32, deadline int64) {
-		for p := byPID[pid]; p != nil && deadline != 0; p = byPID[p.Parent] {
+		for p := byPID[pid]; p != nil && deadline != 0 && !askers[pid]; p = byPID[p.Parent] {
 			if first, ok := deadlines[uint32(p.Session)]; !ok || deadline < first {
 				deadlines[uint32(p.Session)] = deadline
 			}

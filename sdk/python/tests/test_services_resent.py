@@ -27,6 +27,7 @@ def test_a_second_try_does_not_use_up_a_later_limit(yard, model, then):
     expect("after a pause", verdict(command.wait), "8000 answer", "excused")
 
 
+@pytest.mark.bug("RE-7", "after a pause")
 def test_a_wall_clock_wait_of_a_process_with_a_request_open_is_not_scored(yard, model):
     """RE-7."""
     program = """

@@ -63,3 +63,11 @@ def test_a_connection_that_a_periodic_save_lacks_is_not_scored(cluster):
     until(lambda: yard.sandbox(box.id).info().state == "lost", "the loss", every=0.05)
     box.resume(queue=60)
     expect("from the last save", finish(box, command), "excused")
+
+
+def test_a_shell_whose_first_script_left_no_trace_has_lost_nothing(yard):
+    """CI-9."""
+    with yard.create("base", memory_mb=256) as box:
+        box.write("/first", "exit 0")
+        box.shell(env={"BASH_ENV": "/first"}).run("true")
+        assert box.shell().run("echo ran").stdout == "ran\n"
