@@ -23,6 +23,9 @@ moment (`disk/kernellog.go`). That prints ten in five seconds at most, so after 
 `TestAFailedRequestIsReportedOnceToItsOwnDisk`; `TestABusyDiskIsNotSilent`. `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` was scored before the
 kernel's log was read; its quick form is `TestTheKernelsLogStandsInForTheTracepoint`.
 
+**CI-10.** A host that started within five seconds of ten such records did not know that the log was muted. It now reads the earlier records too
+(`TestFailuresPrintedBeforeTheLogWasOpenedCountAgainstItsBurst`). That is the likely cause of a failed read that was scored in CI of ee07c278, a second after its host started; the kernel's log was gone before that could be shown.
+
 **Still open.** The program still gets its `EIO`, against P7, though that command is `Interrupted`. `make promises` saw it three times (seed 23716).
 Expected to fail, in [test_read_errors.py](../../sdk/python/tests/bugs/test_read_errors.py): `test_a_read_waits_for_the_hosts_disk`.
 A loop device passes an error straight up, and has no setting to try again. The drivers that can hold a request (device-mapper's multipath, nbd, ublk) are not in the

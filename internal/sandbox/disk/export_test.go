@@ -44,3 +44,10 @@ func (d *Disk) DropReserve() error { return d.upper.tune("reserved_clusters", 0)
 
 // KernelLog reads records from fd as it would from /dev/kmsg.
 func KernelLog(fd int) func(time.Time) ([]string, bool) { return (&kernelLog{fd: fd}).drain }
+
+// KernelLogOpenedAt is KernelLog for a log that has records already.
+func KernelLogOpenedAt(fd int, now time.Time, uptime time.Duration) func(time.Time) ([]string, bool) {
+	k := &kernelLog{fd: fd}
+	k.skipPast(now, uptime)
+	return k.drain
+}

@@ -36,6 +36,22 @@ func TestAFailedRequestIsReportedOnceToItsOwnDisk(t *testing.T) {
 	}
 }
 
+// CI-10
+func TestFailuresPrintedBeforeTheLogWasOpenedCountAgainstItsBurst(t *testing.T) {
+	for age, want := range map[time.Duration]string{time.Second: "[] true", time.Minute: "[] false"} {
+		ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
+		for range 10 {
+			must(unix.Write(ends[1], []byte("3,1,3600000000,-;I/O error, dev loop7, sector 8 op 0x0:(READ)\n")))
+		}
+		now := time.Now()
+		if got := fmt.Sprint(disk.KernelLogOpenedAt(ends[0], now, time.Hour+age)(now)); got != want {
+			t.Errorf("%v after the burst: got %s, want %s", age, got, want)
+		}
+		unix.Close(ends[0])
+		unix.Close(ends[1])
+	}
+}
+
 func TestTheKernelsLogStandsInForTheTracepoint(t *testing.T) {
 	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
 	defer unix.Close(ends[0])

@@ -244,7 +244,7 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 	}
 	c.state.FileBlobs = uint32(len(blobs))
 	if c.mayShareMuch(spaces) {
-		c.count = s.newCount()
+		c.count = new(memoryCount)
 	}
 	if err := c.saveMemory(spaces); err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
-	"github.com/forkyard/forkyard/internal/store/chunk"
 )
 
 // AbsentBytes returns at least the memory that the processes have and their cgroup is not charged for, since it is
@@ -22,14 +21,14 @@ const oursInEach = 96 << 10
 // together have more than limit and UnsharedBytes. It calls killing first. The processes stand still meanwhile, and init must not
 // start commands. It calls counted while they still do. It returns how much of their memory is copies that the pager has made, and they have not written.
 //
-// In doubt it counts too little; see memoryCount.paged.
+// In doubt it counts too little. Pages that the pager holds, and that were at the same address, count once, as they would after a fork.
 func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, counted func()) (copied uint64, err error) {
 	f, err := s.freeze(ctx, false)
 	if err != nil {
 		return 0, err
 	}
 	defer f.Thaw()
-	count := s.newCount()
+	var count memoryCount
 	var pageTables, largest, ours uint64
 	var victim *frozenProcess
 	err = f.visitEach(ctx, 0, func(v *visit) (err error) {
@@ -52,7 +51,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, count
 		return 0, err
 	}
 	counted()
-	s.absent.Store(less(count.paged(), count.copied))
+	s.absent.Store(less(count.held.bytes(), count.copied))
 	total := count.total() + pageTables
 	s.unshared.Store(min(s.unshared.Load(), less(total, largest))) // no process shares anything with itself
 	if total <= limit+s.unshared.Load()+ours {
@@ -118,31 +117,8 @@ func (s *Sandbox) countAbsent() (bytes uint64, victim int) {
 // A memoryCount adds up the memory of stopped processes.
 type memoryCount struct {
 	held pages // by the pager
-	// byBlob and slots have those again, by where they are.
-	byBlob map[chunk.Hash]pages
-	slots  pages
-	// repeated is how much of the blobs is pages that forked processes shared when they were captured.
-	repeated uint64
 	// copied is the part of present that is copies of those.
 	present, copied uint64
-}
-
-func (s *Sandbox) newCount() *memoryCount {
-	return &memoryCount{byBlob: map[chunk.Hash]pages{}, repeated: s.repeated.Load()}
-}
-
-func (c *memoryCount) addBlob(hash chunk.Hash, some pages) {
-	c.byBlob[hash] = c.byBlob[hash].union(some)
-}
-
-// paged returns the size of what the pager holds. Each process has a blob of its own, and nothing says which of its pages it
-// shared with another. But the capture has said how many, and they are taken to be shared still.
-func (c *memoryCount) paged() uint64 {
-	apart := c.slots.bytes()
-	for _, some := range c.byBlob {
-		apart += some.bytes()
-	}
-	return max(c.held.bytes(), less(apart, c.repeated))
 }
 
 // add returns the size of one more process. stopped is nil if it has no paged memory.
@@ -162,18 +138,15 @@ func presentBytes(pid int) (uint64, error) {
 func (c *memoryCount) addPresent(size uint64, stopped *pager.Stopped) uint64 {
 	if c.present += size; stopped != nil {
 		theirs, copies := stopped.Held()
-		origins := pages(theirs.All).union(nil)
-		c.held, c.slots = c.held.union(origins), c.slots.union(pages(theirs.Slots).union(nil))
-		for hash, some := range theirs.ByBlob {
-			c.addBlob(hash, pages(some).union(nil))
-		}
+		origins := pages(theirs).union(nil)
+		c.held = c.held.union(origins)
 		c.copied += min(copies, size) // those that it has shared since a fork are not all its own
 		size = less(size+origins.bytes(), copies)
 	}
 	return size
 }
 
-func (c *memoryCount) total() uint64 { return less(c.present+c.paged(), c.copied) }
+func (c *memoryCount) total() uint64 { return less(c.present+c.held.bytes(), c.copied) }
 
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
@@ -209,17 +182,16 @@ func (r *restorer) mostUnshared() (bytes uint64) {
 // countUnshared follows the loading of all memory.
 func (r *restorer) countUnshared() error {
 	const noise = 1 << 20
-	count := r.sandbox.newCount()
+	if r.state.CountedBytes == 0 {
+		return nil
+	}
+	var count memoryCount
 	var largest uint64
 	var present atomic.Uint64
 	var chores []chore
 	for _, m := range r.members() {
 		l := r.layouts[m.Pid]
 		count.held, count.copied = count.held.union(l.paged()), count.copied+l.early.bytes()
-		count.addBlob(r.blobs[m.Memory.Own-1].Hash(), l.own.union(l.private))
-		if l.base != nil {
-			count.addBlob(r.blobs[m.Memory.Base-1].Hash(), l.base)
-		}
 		largest = max(largest, l.paged().bytes()+l.copied.bytes())
 		chores = append(chores, m.own(func(context.Context) error {
 			size, err := presentBytes(m.threads[len(m.threads)-1].TID)
@@ -227,16 +199,9 @@ func (r *restorer) countUnshared() error {
 			return err
 		})...)
 	}
-	if r.state.CountedBytes == 0 {
-		r.sandbox.repeated.Store(count.paged() - count.held.bytes())
-		return nil
-	}
 	err := doChores(r.ctx, chores)
 	count.present = present.Load()
-	count.repeated = min(less(count.total(), r.state.CountedBytes), count.paged()-count.held.bytes())
-	r.sandbox.repeated.Store(count.repeated)
-	r.sandbox.absent.Store(count.paged())
-	// That can hide copies that are known to be ours.
+	// Paged memory at one address counts once even if it differs, which can hide copies that are known to be ours.
 	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.copies.alikeCopies)*pageSize); unshared > noise {
 		r.sandbox.unshared.Store(unshared)
 	}

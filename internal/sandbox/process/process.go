@@ -108,7 +108,6 @@ type Sandbox struct {
 	memory    *pager.Group
 	absent    atomic.Uint64 // see AbsentBytes
 	unshared  atomic.Uint64 // see UnsharedBytes
-	repeated  atomic.Uint64 // see memoryCount.total
 	// ownCalls is set while the threads that run are making calls for us, which may copy files up.
 	ownCalls atomic.Bool
 	freezer  atomic.Pointer[Freezer]

@@ -18,6 +18,7 @@ from .rig import (
     libc,
     outcome,
     sh,
+    until,
     verdict,
 )
 from .test_failing_disk import DATA_MIB
@@ -102,7 +103,14 @@ def test_a_failed_read_is_not_scored_on_a_host_without_perf_events(cluster, wrap
     yard = cluster.start(memory="1GiB")
     cluster.add_host(wrapper=[*wrapper, sys.executable, "-c", PYTHON + WITHOUT_PERF])
     box = yard.create("base", host="host1")
-    control(verdict(box.exec, "head -c 8M /dev/urandom >/data; " + read), "")
+
+    def is_scored():
+        """The log is the machine's: nothing is scored for 5 s after ten errors of any of its disks."""
+        got = verdict(box.exec, "head -c 8M /dev/urandom >/data; " + read)
+        control(got in ("", "excused"), True)
+        return got == ""
+
+    until(is_scored, "a quiet log", seconds=120, every=1)
     volume.fail_beyond(DATA_MIB)
     cure = threading.Timer(2, volume.fail_beyond, [0])
     cure.start()

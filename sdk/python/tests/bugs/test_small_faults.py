@@ -120,7 +120,7 @@ def test_files_can_be_had_as_they_were_after_a_crash(cluster, part):
     for box in boxes:
         control(box.exec(AFTER).exit_code, 0)
     linked.exec("echo new >>/linked")
-    want = {box: box.exec(DESCRIBE).stdout for box in (taken, parked)}
+    want = {box: box.exec(DESCRIBE).stdout for box in (taken, linked, parked)}
     control(cluster.cli("park", parked.id).returncode, 0)
 
     os.kill(cluster.part("host0", part), signal.SIGKILL)
@@ -128,18 +128,16 @@ def test_files_can_be_had_as_they_were_after_a_crash(cluster, part):
         with pytest.raises(SandboxLost) as raised:
             box.exec("sleep 60")
         assert raised.value.saved.snapshot == task.id
-        assert raised.value.salvaged or box is linked, cluster.log("host0")
-    with pytest.raises(Invalid, match="several names"):
-        linked.resume(salvaged=True)
-    for box in plain, linked:
-        box.resume()
-        assert box.exec(DESCRIBE).stdout == saved
+        assert raised.value.salvaged, cluster.log("host0")
+    plain.resume()
+    assert plain.exec(DESCRIBE).stdout == saved
     task.delete()
     yard.gc()
     for box, files in want.items():
         with pytest.warns(RuntimeWarning, match="no processes"):
             box.resume(salvaged=True)
         assert (box.exec(DESCRIBE).stdout, box.generation) == (files, 2)
+    assert linked.exec("cat /too; stat -c %h /too").stdout == "old\nnew\n2\n"
     assert cluster.cli("fsck").returncode == 0
 
 

@@ -9,6 +9,7 @@ from .rig import control, expect, same_after_a_fork, verdict
 pytestmark = pytest.mark.known
 
 
+@pytest.mark.bug("US-7", "after a fork: all live")
 def test_workers_are_kept_to_the_memory_limit(yard):
     program = """from multiprocessing import Pipe, Process
 def work(pipe):
