@@ -25,6 +25,22 @@ Each check had 15 to 25 minutes.
 
 **Never seen to fail:** the tests of RD-13, RD-16, US-2, SD-12, RE-3, RK-1, CY-28, OV-4, OV-6, CZ-6, CZ-7, EA-2 to EA-4, EA-6, EB-3 and EC-1. OU-6, OU-8 to OU-10, OU-13, OU-14, OU-18, BH-1, BH-2 and RD-8 have tests of a package only.
 
+## CI of ee07c278
+| What failed | Cause | What was done |
+|---|---|---|
+| `test_a_script_that_is_cancelled_as_it_starts_gives_up_its_turn` | CI-9, which a fix caused | Fixed |
+| `test_the_wall_clocks_leap_is_a_slow_answer` | The cure of RE-7 | Undone, so RE-7 is open |
+| `test_twenty_generations_of_workers_survive_parks` | The cure of US-7 | Undone, so US-7 is open |
+| `test_files_can_be_had_as_they_were_after_a_crash` | It expected FS-8's refusal | It checks the salvaged file |
+| `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` | Probably CI-10 | Fixed, and its control waits for a quiet log |
+| The control of `test_workers_that_are_forked_after_an_offload_share_their_memory` | Its host stood still for 1 s, and we do not know why | Nothing, so it may fail again |
+
+## Changed tests
+An independent review read every change of a test up to ee07c278. Six had become less strict, and were restored, but US-2's first case is marked as one that may fail.
+It found one weaker promise: since CY-12's fix, a caller that cancels is waited for half a second, and no longer for a minute.
+Of the new tests that it thought unsteady, those of `test_default_limits.py`, CY-22 and CY-25 are as they were.
+Nobody else has read the later changes, and the tests of CI-9, CI-10 and EC-4 were never seen to fail.
+
 ## Leads
 - EA-7, seen in one run of two: a gateway's restart interrupted a sandbox for a forwarded connection that its client had closed.
 - If a server never closes, only 256 of 400 closed `forward` connections work. It is CX-4's twin, and afa1f0ce has it too.
