@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -117,19 +118,33 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 		return guarded, end
 	}
 	left := time.Until(deadline)
-	ask, askAt, abortAt := g.excuse, left-askAhead, deadline.Add(-abortAhead)
-	if left < askAhead+leastExcuse {
-		ask, askAt, abortAt = g.excuseIfHeld, left/2, deadline.Add(-min(abortAhead, left/4))
+	// Within so short a timeout a healthy host might not answer. Its silence then proves nothing, and only a hold excuses.
+	brief := left < askAhead+leastExcuse
+	askAt, abortAt := left-askAhead, deadline.Add(-abortAhead)
+	if brief {
+		askAt, abortAt = left/2, deadline.Add(-min(abortAhead, left/4))
+	}
+	interrupt := func(excuse string) {
+		abort(api.Errorf(api.Interrupted, "the command was interrupted: its time is nearly up, but %s", excuse))
 	}
 	timer := time.AfterFunc(askAt, func() {
 		asking, cancel := context.WithDeadline(guarded, abortAt)
 		defer cancel()
-		if excuse := ask(asking, f); excuse != "" {
-			// The caller's clock began before ours. So only a command that may yet finish is left until the last moment.
-			if g.excuseIfHeld(asking, f) == "" {
-				<-asking.Done()
+		// The caller's clock began before ours. So only a command that may yet finish is left until the last moment.
+		// A question to the host waits for a hold to end, so the look for one does not come after it.
+		var looking sync.WaitGroup
+		defer looking.Wait()
+		looking.Go(func() {
+			if g.isHeld(asking) {
+				interrupt("its sandbox is paused with a hold")
 			}
-			abort(api.Errorf(api.Interrupted, "the command was interrupted: its time is nearly up, but %s", excuse))
+		})
+		if brief {
+			return
+		}
+		if excuse := g.excuse(asking, f); excuse != "" {
+			<-asking.Done()
+			interrupt(excuse)
 		}
 	})
 	return guarded, func() {
@@ -165,10 +180,7 @@ func (g *guest) excuse(ctx context.Context, f *following) string {
 	return "it has not started, is paused, or its host does not answer"
 }
 
-// excuseIfHeld is excuse for a timeout so short that a healthy host might not answer within it. Silence then proves nothing.
-func (g *guest) excuseIfHeld(ctx context.Context, _ *following) string {
-	if box, err := g.yard.Sandbox(g.box.ID).Get(ctx); err == nil && box.OnHold {
-		return "its sandbox is paused with a hold"
-	}
-	return ""
+func (g *guest) isHeld(ctx context.Context) bool {
+	box, err := g.yard.Sandbox(g.box.ID).Get(ctx)
+	return err == nil && box.OnHold
 }

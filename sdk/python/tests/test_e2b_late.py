@@ -20,6 +20,6 @@ async def test_a_held_command_that_arrives_late_is_no_timeout(yard, monkeypatch)
         monkeypatch.setenv("E2B_SANDBOX_URL", relay.url)
         async with await e2b.AsyncSandbox.create() as theirs:
             await yard.pause([theirs.sandbox_id], hold=True)
-            with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
+            with pytest.raises(e2b.SandboxException, match=r"was interrupted.* paused with a hold") as caught:
                 await theirs.commands.run("echo the late one", timeout=5)
     assert delayed and not isinstance(caught.value, e2b.TimeoutException)
