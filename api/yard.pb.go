@@ -6108,7 +6108,9 @@ type AttachRequest struct {
 	// The stream ends after Started, and the command stops waiting for callers that have gone.
 	// Off, as a caller that was cut off comes back for its output. Turn it on for one that cannot: a talkative command would stand still for a
 	// minute. See journal/bugs/job-waits-for-a-caller.md.
-	Leave         bool `protobuf:"varint,28,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave bool `protobuf:"varint,28,opt,name=leave,proto3" json:"leave,omitempty"`
+	// With leave: the caller has cancelled, but may come back. Its output is kept, and waited for, as if it had been cut off. That is no fault.
+	MayReturn     bool `protobuf:"varint,29,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6195,6 +6197,13 @@ func (x *AttachRequest) GetCut() bool {
 func (x *AttachRequest) GetLeave() bool {
 	if x != nil {
 		return x.Leave
+	}
+	return false
+}
+
+func (x *AttachRequest) GetMayReturn() bool {
+	if x != nil {
+		return x.MayReturn
 	}
 	return false
 }
@@ -8082,7 +8091,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12\x15\n" +
 	"\x06cpu_us\x182 \x01(\x03R\x05cpuUs\x12 \n" +
 	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
-	"\x06reason\x18\b \x01(\tR\x06reason\"\xf9\x01\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\"\x98\x02\n" +
 	"\rAttachRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12#\n" +
@@ -8091,7 +8100,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bfrom_now\x18\x05 \x01(\bR\afromNow\x12\x14\n" +
 	"\x05begun\x18\x06 \x01(\bR\x05begun\x12\x10\n" +
 	"\x03cut\x18\x1b \x01(\bR\x03cut\x12\x14\n" +
-	"\x05leave\x18\x1c \x01(\bR\x05leave\"\xdc\x01\n" +
+	"\x05leave\x18\x1c \x01(\bR\x05leave\x12\x1d\n" +
+	"\n" +
+	"may_return\x18\x1d \x01(\bR\tmayReturn\"\xdc\x01\n" +
 	"\fInputRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +

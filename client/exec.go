@@ -152,7 +152,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 		err = failure.Err()
 	}
 	if (out.Leaves || ctx.Err() != nil && !background) && started != nil && result.Exit == nil && api.FailureOf(err).GetExit() == nil {
-		go s.leave(context.WithoutCancel(ctx), target, started.Command)
+		go s.leave(context.WithoutCancel(ctx), target, started.Command, !out.Leaves)
 	}
 	result.Stdout, result.Stderr = stdout.kept.Bytes(), stderr.kept.Bytes()
 	if exit := api.FailureOf(err).GetExit(); exit != nil {
@@ -165,10 +165,10 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 }
 
 // leave makes one try. If that fails, the host stops waiting after a minute.
-func (s *Sandbox) leave(ctx context.Context, target *api.Target, command string) {
+func (s *Sandbox) leave(ctx context.Context, target *api.Target, command string, mayReturn bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	stream, err := s.client.Guest.Attach(ctx, &api.AttachRequest{Target: target, Command: command, FromNow: true, Begun: true, Leave: true})
+	stream, err := s.client.Guest.Attach(ctx, &api.AttachRequest{Target: target, Command: command, FromNow: true, Begun: true, Leave: true, MayReturn: mayReturn})
 	if err != nil {
 		return
 	}

@@ -132,6 +132,22 @@ var callerTests = map[string]func(*testing.T, *yard){
 		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "beside", Data: []byte("\n")}))
 		equal(t, b.attach("beside").exit.Stalled.Reason != r.exit.Stalled.Reason, true)
 	},
+	"CY-12: a caller that has cancelled is waited for, through a pause too": func(t *testing.T, y *yard) {
+		y = y.another(t, 1<<30, Config{StreamMemory: 4 << 20})
+		b := y.create(t, nil)
+		req := &api.ExecRequest{Target: key("k"), Script: printNumbers(150000)}
+		b.abandon(req)
+		check(t, b.commands.Attach(t.Context(), &api.AttachRequest{Command: "k", Leave: true, MayReturn: true}, (&result{}).take))
+		for range 2 {
+			before, _ := b.commands.Peek("k")
+			b.awaitCommand("k", "has waited for long", func(c *command.CommandState) bool {
+				return c.Exit != nil || c.Stalled.GetHostUs() > before.Stalled.GetHostUs()+2e6
+			})
+			b = b.move(y)
+			equal(t, b.nextIsInterrupted(), false)
+		}
+		equal(t, b.must(req).out() == numbers(150000), true)
+	},
 	"AHungCallerIsAFaultAndItsRetryGoesOn": func(t *testing.T, y *yard) {
 		b := y.another(t, 1<<30, Config{StreamMemory: 4 << 20}).create(t, nil)
 		b.must(&api.ExecRequest{Target: key("k"), Script: "read; " + printNumbers(50000), KeepStdin: true, Background: true})

@@ -129,7 +129,7 @@ func (t *Table) awaitCallerLocked(c *command, o *output, file *os.File) {
 		if waited >= stuckCaller && c.leaveStuckBehind(o) {
 			continue
 		}
-		if waited >= stall.Tolerated/2 && c.left && len(c.readers) == 0 { // one that only polls would be back
+		if waited >= stall.Tolerated/2 && c.leftAlone() && !c.MayReturn { // one that only polls would be back
 			c.awaited = time.Time{}
 			continue
 		}
@@ -142,7 +142,8 @@ func (t *Table) awaitCallerLocked(c *command, o *output, file *os.File) {
 			charged, endCharge = cause, c.account.Begin(cause, reason)
 			endBefore()
 		}
-		if charged == stall.Host && waited > stall.Tolerated { // that caller may never hear, and another may await its work
+		// That caller may never hear, and another may await its work. After a cancel, any program could earn the mark by printing.
+		if charged == stall.Host && waited > stall.Tolerated && !c.leftAlone() {
 			t.markLocked(t.MarksFor(began, []uint32{c.Info.Pid}, reason))
 		}
 		// These times pass with no change to tell of it.
@@ -209,15 +210,18 @@ func (t *Table) detach(c *command, r *reader) {
 }
 
 // leave may come just before the detach of the caller that it speaks for.
-func (t *Table) leave(c *command) {
+func (t *Table) leave(c *command, mayReturn bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c.left, c.leftAt = true, time.Now()
+	c.left, c.leftAt, c.MayReturn = true, time.Now(), mayReturn
 	t.reviewCallersLocked(c)
 }
 
+// leftAlone reports whether it has no caller, and the last has gone on purpose.
+func (c *command) leftAlone() bool { return c.left && len(c.readers) == 0 }
+
 func (t *Table) reviewCallersLocked(c *command) {
-	if c.left && len(c.readers) == 0 && c.Exit == nil {
+	if c.leftAlone() && !c.MayReturn && c.Exit == nil {
 		c.Followed = false
 	}
 	for i := range c.outputs {

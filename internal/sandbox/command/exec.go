@@ -88,7 +88,7 @@ func (t *Table) HasStarted(key string) bool {
 func (t *Table) Attach(ctx context.Context, req *api.AttachRequest, send func(*api.ExecEvent) error) error {
 	err := t.withCommand(ctx, req.Command, func(ctx context.Context, c *command) error {
 		if req.Leave {
-			t.leave(c)
+			t.leave(c, req.MayReturn)
 			return send(t.started(c, &reader{}))
 		}
 		r := &reader{offsets: [2]uint64{req.StdoutOffset, req.StderrOffset}, fromNow: req.FromNow, cut: req.Cut}

@@ -118,6 +118,7 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 			state.Turns, turnRoom = c.order.encode(), turnRoom-len(c.order)
 		}
 		state.Awaited = len(c.readers) > 0 || time.Now().Before(c.awaited)
+		state.MayReturn = t.LevelThree && c.leftAlone() && c.MayReturn
 		if c.Exit == nil {
 			state.Stalled = c.stalledToSave()
 			state.EarlierOomKills = t.killsDuring(c)

@@ -210,7 +210,9 @@ type CommandState struct {
 	// The first time on the wall clock that it was waiting for during a pause. From level 3.
 	ShortenedWaitUnixNs int64 `protobuf:"varint,170,opt,name=shortened_wait_unix_ns,json=shortenedWaitUnixNs,proto3" json:"shortened_wait_unix_ns,omitempty"`
 	// From level 3 on, three numbers for each change from one output to the other: how long both were, and which was last written.
-	Turns         []uint64 `protobuf:"varint,180,rep,packed,name=turns,proto3" json:"turns,omitempty"`
+	Turns []uint64 `protobuf:"varint,180,rep,packed,name=turns,proto3" json:"turns,omitempty"`
+	// Its last caller has gone on purpose, but may come back. Saved from level 3 on.
+	MayReturn     bool `protobuf:"varint,190,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *CommandState) GetTurns() []uint64 {
 		return x.Turns
 	}
 	return nil
+}
+
+func (x *CommandState) GetMayReturn() bool {
+	if x != nil {
+		return x.MayReturn
+	}
+	return false
 }
 
 type Ending struct {
@@ -735,7 +744,7 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
 	"logDropped\x12\x1c\n" +
 	"\toom_kills\x18\xb4\x01 \x01(\x04R\boomKills\x12$\n" +
-	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\"\x9c\a\n" +
+	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\"\xbc\a\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -766,7 +775,9 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x19\n" +
 	"\arequest\x18\x97\x01 \x01(\x06R\arequest\x124\n" +
 	"\x16shortened_wait_unix_ns\x18\xaa\x01 \x01(\x03R\x13shortenedWaitUnixNs\x12\x15\n" +
-	"\x05turns\x18\xb4\x01 \x03(\x04R\x05turns\"s\n" +
+	"\x05turns\x18\xb4\x01 \x03(\x04R\x05turns\x12\x1e\n" +
+	"\n" +
+	"may_return\x18\xbe\x01 \x01(\bR\tmayReturn\"s\n" +
 	"\x06Ending\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
 	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\x12\x16\n" +

@@ -172,7 +172,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 			if spent && state.Stdout.Stream == 0 && state.Stderr.Stream == 0 {
 				continue
 			}
-			state.Followed, state.Awaited = false, false
+			state.Followed, state.Awaited, state.MayReturn = false, false, false
 			for _, o := range []*OutputState{state.Stdout, state.Stderr} {
 				if spent {
 					o.Start, o.Data = o.end(), nil
@@ -181,7 +181,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 			}
 		}
 		c := t.newCommand(state)
-		c.left, t.list = left, append(t.list, c)
+		c.left, t.list = left || state.MayReturn, append(t.list, c)
 	}
 	return t
 }

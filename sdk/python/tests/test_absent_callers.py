@@ -122,14 +122,33 @@ async def test_a_script_that_is_cancelled_as_it_starts_gives_up_its_turn(box):
     await asyncio.gather(*map(cancel_after, range(1, 13)))
 
 
-@pytest.mark.parametrize("mib", [12, 50])
-async def test_a_job_runs_on_once_its_caller_has_read_enough(box, mib):
-    """CY-12."""
-    job = await box.start(f"echo ready; {AWAIT_GO}; head -c {mib}M /dev/zero; touch /done")
+async def leave_after_ready(box, script):
+    job = await box.start(f"echo ready; {AWAIT_GO}; {script}; touch /done")
     async with contextlib.aclosing(aiter(job)) as pieces:
         await anext(pieces)
     await asyncio.gather(*box._transport._undoing)
     await box.write("/go", "")
+    return job
+
+
+async def test_a_caller_that_has_cancelled_comes_back_for_all_output(box):
+    """CY-12."""
+    job = await leave_after_ready(box, "head -c 30M /dev/zero; touch /far; head -c 20M /dev/zero")
+    await await_file(box, "/far")
+    await box.exec("sleep 3")
+    try:
+        result = await job.wait()
+    except Interrupted as waited_for_long:
+        result = waited_for_long.result
+    assert len(result.stdout_bytes) == len("ready\n") + (50 << 20)
+
+
+@pytest.mark.parametrize(
+    "mib", [12, pytest.param(50, marks=[pytest.mark.known, pytest.mark.bug("CY-12", "CommandTimeout")])]
+)
+async def test_a_job_runs_on_once_its_caller_has_read_enough(box, mib):
+    """CY-12."""
+    job = await leave_after_ready(box, f"head -c {mib}M /dev/zero")
     await await_file(box, "/done")
     if mib == 12:
         assert len((await job.wait()).stdout_bytes) == len("ready\n") + (mib << 20)

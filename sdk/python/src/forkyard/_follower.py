@@ -20,7 +20,7 @@ STREAMS: tuple[Literal["stdout", "stderr"], ...] = ("stdout", "stderr")
 #: A host keeps all output for three seconds from the start, so a caller who asks within these was in time.
 _FIRST_CALLER_SECONDS = 2
 #: As hosts of every release say it.
-_START_IS_GONE = "the start of its output is gone"
+START_IS_GONE = "the start of its output is gone"
 
 
 class Follower:
@@ -61,14 +61,15 @@ class Follower:
                 task.add_done_callback(self._transport._undoing.discard)
 
     async def _leave(self) -> None:
-        """Without this the host takes the caller for cut off, and waits a minute for it."""
+        """Without this the host takes the caller for cut off, which is a fault, and keeps its turn in a shell."""
         may_overtake_its_script = self._command.pid is None and "shell" in self._request
         for pause in (0, 0.1, 0.5, 2, 10) if may_overtake_its_script else (0,):
             await asyncio.sleep(pause)
             await self._try_to_leave()
 
     async def _try_to_leave(self) -> None:
-        request = {"target": self._target, "command": self._command.id, "fromNow": True, "begun": True, "leave": True}
+        request: Message = {"target": self._target, "command": self._command.id}
+        request |= {"fromNow": True, "begun": True, "leave": True, "mayReturn": True}
         with contextlib.suppress(ForkyardError), Stream(self._transport, "Guest/Attach", request) as events:
             while await events.fill():
                 while (event := events.take()) is not None:
@@ -173,7 +174,7 @@ class Follower:
         if isinstance(error, Refused | SandboxLost):
             with self._command._sandbox._noting_loss(self._target):
                 raise error
-        if isinstance(error, LimitExceeded) and self._command._missed_by_fault and _START_IS_GONE in str(error):
+        if isinstance(error, LimitExceeded) and self._command._missed_by_fault and START_IS_GONE in str(error):
             exit, error = error._exit, Interrupted(f"{error}, and a fault kept this caller from that")
             error._exit = exit
         if error._exit is not None or isinstance(error, Interrupted):
