@@ -237,8 +237,7 @@ func (s *session) interact(ctx context.Context, box *client.Sandbox, req *api.Ex
 		defer mu.Unlock()
 		if command = started.Command; req.KeepStdin {
 			go func() {
-				// Other errors mean that the command has ended, or will reach us by its stream.
-				if err := feed(ctx, box, started.Command, s.in); api.KindOf(err) == api.Unavailable {
+				if err := feed(ctx, box, started.Command, s.in); err != nil && !takesNoMore(err) {
 					cancel(err)
 				}
 			}()
@@ -257,6 +256,13 @@ func (s *session) window() *api.Window {
 		}
 	}
 	return &api.Window{Rows: 24, Cols: 80}
+}
+
+// takesNoMore reports whether input has failed as its command has closed that or is gone. Its stream then says how it ended.
+// After any other failure the command would wait for the rest for ever.
+func takesNoMore(err error) bool {
+	kind := api.KindOf(err)
+	return kind == api.NotFound || kind == api.SandboxLost || kind == api.Invalid && strings.HasSuffix(api.FailureOf(err).Message, " is closed")
 }
 
 // feed copies in to a command's stdin, and then closes that.

@@ -22,7 +22,7 @@ func imageCommand() *cobra.Command {
 		Use: "import SOURCE [NAME]", Short: "Import an image from a registry, a tar or a directory",
 		Long: "Import an image, with its ENV, USER and WORKDIR, and print its name. The source is a registry's reference\n" +
 			"(read with the credentials of `docker login`), an OCI or docker tar, a tar or directory of a root file system,\n" +
-			"\"-\" for such a tar on stdin, or \"base\" to build the base image from Debian's packages.",
+			"\"-\" for a root file system's tar on stdin, or \"base\" to build the base image from Debian's packages.",
 		Example: "  forkyard image import python:3.12\n  forkyard image import ./task.tar task",
 		Args:    cobra.RangeArgs(1, 2),
 	}

@@ -37,6 +37,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"WorkersStayWithinTheLimit":   testForkedWorkersStayWithinTheLimit,
 	"CopiesAreDroppedInTime":      testCopiesAreDroppedBeforeTheyFillTheHost,
 	"SIGTERMFromOutsideIsALoss":   testSIGTERMFromOutsideIsALoss,
+	"CutOutputHidesNoLimit":       testCutOutputHidesNoLimit,
 	"CutOutputIsSaidToBe":         testCutOutputIsSaidToBe,
 	"CopiesWaitForALateOffload":   testCopiesWaitForALateOffload,
 	"CopiesOfARestoreDoNotCount":  testCopiesOfARestoreDoNotCount,

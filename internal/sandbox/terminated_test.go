@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -37,5 +38,16 @@ func testCutOutputIsSaidToBe(t *testing.T, y *yard) {
 		r, err := b.exec(&api.ExecRequest{Script: script})
 		check(t, err)
 		equal(t, r.exit.OutputCut, cut)
+	}
+}
+
+// testCutOutputHidesNoLimit is CI-13. Docker's layer and the providers go by the hint.
+func testCutOutputHidesNoLimit(t *testing.T, y *yard) {
+	b := y.create(t, &api.Spec{Limits: &api.Limits{DiskMb: 64}})
+	r, err := b.exec(&api.ExecRequest{Script: `exec > >(all=$(cat); sleep 1000; echo "$all"); cat /dev/zero >/full; echo written`})
+	check(t, err)
+	equal(t, r.exit.OutputCut, true)
+	if !strings.Contains(r.exit.Hint, "disk is full") || !strings.Contains(r.exit.Hint, "cut short") {
+		t.Fatalf("the hint is %q", r.exit.Hint)
 	}
 }

@@ -16,3 +16,14 @@ fails 1 "image import" forkyard create tiny
 tar -C root -cf whole.tar . && head -c 100000 whole.tar >half.tar
 fails 1 "cut short" forkyard image import - half <half.tar
 forkyard rm "$box"
+
+# CI-12: what `docker save` writes, in its newer form and its older, is no root file system.
+digest=$(sha256sum <whole.tar | cut -c-64)
+mkdir -p new/blobs "old/$digest" data
+touch new/{oci-layout,index.json} old/manifest.json data/{manifest,index}.json
+for saved in new old; do
+  tar -C $saved -cf $saved.tar .
+  fails 1 "is an OCI or docker archive" forkyard image import - $saved <$saved.tar
+done
+tar -C data -c . | forkyard image import - data
+forkyard image rm data

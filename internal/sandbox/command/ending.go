@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -344,7 +345,7 @@ func (t *Table) endLocked(c *command) {
 	}
 	c.Exit.Hint = t.hintForLocked(c)
 	if c.Exit.OutputCut = c.filtered && (!c.outputs[0].spent() || !c.outputs[1].spent()); c.Exit.OutputCut {
-		c.Exit.Hint = "Its output may be cut short: a process that it left running was still passing that on."
+		c.Exit.Hint = strings.TrimSpace(c.Exit.Hint + " Its output may be cut short: a process that it left running was still passing that on.")
 	}
 	c.filtered = false
 	if c.Entry != nil {

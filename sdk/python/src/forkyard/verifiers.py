@@ -37,6 +37,7 @@ from verifiers.v1.utils.aio import run_shielded
 from verifiers.v1.utils.loaders import load_harness
 
 from ._container import IDLE, LIFE, Container, Healthcheck, NotReady, Trial, Unsupported
+from ._follower import START_IS_GONE
 from ._transport import new_key
 from .client import AsyncClient
 from .command import AsyncCommand
@@ -327,7 +328,7 @@ async def _await_program(command: AsyncCommand, program: Program) -> Result:
     try:
         return await command.wait()
     except LimitExceeded as error:  # a fork has only the end of its output
-        if error.result is None:
+        if error.result is None or START_IS_GONE not in str(error):
             raise
         return error.result
     except NotFound as error:

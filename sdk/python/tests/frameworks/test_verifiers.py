@@ -11,10 +11,10 @@ import verifiers.v1 as vf
 from bugs.rig import Cluster
 from verifiers.v1.errors import SandboxError
 from verifiers.v1.restore import LIVE, save_all
-from verifiers.v1.runtimes import provision_runtime
+from verifiers.v1.runtimes import Program, provision_runtime
 
-from forkyard import AsyncClient, Client
-from forkyard.verifiers import ForkyardConfig
+from forkyard import AsyncClient, Client, ForkyardError
+from forkyard.verifiers import ForkyardConfig, _await_program
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -145,6 +145,20 @@ async def test_a_task_that_sets_its_limits_leaves_no_way_out():
     """BA-8."""
     async with provision_runtime(ForkyardConfig(memory=1, disk=1)) as runtime:
         assert (await runtime.run(["yes"], {})).exit_code == 137
+
+
+async def test_a_harness_that_meets_a_default_limit_on_output_is_not_scored():
+    """CI-14. A small limit stands for the default."""
+
+    async def run_program(box):
+        request = {"target": box._target("k"), "argv": ["yes"], "maxOutput": 1000, "background": True}
+        async for _ in box._transport.stream("Guest/Exec", request):
+            pass
+        return await _await_program(box.command("k"), Program())
+
+    async with provision_runtime(ForkyardConfig()) as runtime:
+        with pytest.raises(ForkyardError, match="limit on output, where its task sets none"):
+            await runtime.backend._trial.as_docker(run_program)
 
 
 def test_rules_that_it_cannot_keep_are_refused():

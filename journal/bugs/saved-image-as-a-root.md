@@ -1,0 +1,15 @@
+# A saved image was imported as a root file system
+
+**Status.** Fixed.
+
+**Ids.** CI-12. **Found by** the check of 3375b683, by reading.
+
+**How it showed.** `docker save | forkyard image import - NAME` succeeded, and the image held the archive's layers as files. Both SDKs take the same path.
+
+**Cause.** Only the command line tells the kinds of tar apart, and only in a file, which it reads twice.
+
+**Fix.** The host refuses a plain tar whose top is an OCI layout or a docker archive, unless that has `bin`, `etc` or `usr`. The error says to name the file.
+
+**Test.** `internal/cli/testdata/image.sh`, with archives made by hand.
+
+**Cost.** A layout that is meant as data must lie in a directory of the tar.
