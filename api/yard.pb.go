@@ -5420,6 +5420,8 @@ type Started struct {
 	Cut bool `protobuf:"varint,43,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Some of the output that was asked for is no longer kept, so the stream will end in INTERRUPTED.
 	Gone bool `protobuf:"varint,44,opt,name=gone,proto3" json:"gone,omitempty"`
+	// Some caller, maybe this one, has yet to be sent output that is there.
+	Unsent bool `protobuf:"varint,45,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	// How many bytes it has had by InputRequest.offset, and one more if they have ended.
 	Fed           uint64 `protobuf:"varint,60,opt,name=fed,proto3" json:"fed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5508,6 +5510,13 @@ func (x *Started) GetCut() bool {
 func (x *Started) GetGone() bool {
 	if x != nil {
 		return x.Gone
+	}
+	return false
+}
+
+func (x *Started) GetUnsent() bool {
+	if x != nil {
+		return x.Unsent
 	}
 	return false
 }
@@ -7375,7 +7384,11 @@ type DialRequest struct {
 	Port   uint32  `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
 	Data   []byte  `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// In the first message: the caller knows DialResponse.end. Without this the stream ends with the program's data.
-	HalfClose     bool `protobuf:"varint,70,opt,name=half_close,json=halfClose,proto3" json:"half_close,omitempty"`
+	HalfClose bool `protobuf:"varint,70,opt,name=half_close,json=halfClose,proto3" json:"half_close,omitempty"`
+	// In the first message: the caller's data is whole only after a message with `end`, and the program gets a reset without that.
+	// A stream that is cancelled can look like one that has ended.
+	MarksEnd      bool `protobuf:"varint,71,opt,name=marks_end,json=marksEnd,proto3" json:"marks_end,omitempty"`
+	End           bool `protobuf:"varint,72,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7434,6 +7447,20 @@ func (x *DialRequest) GetData() []byte {
 func (x *DialRequest) GetHalfClose() bool {
 	if x != nil {
 		return x.HalfClose
+	}
+	return false
+}
+
+func (x *DialRequest) GetMarksEnd() bool {
+	if x != nil {
+		return x.MarksEnd
+	}
+	return false
+}
+
+func (x *DialRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
 	}
 	return false
 }
@@ -8022,7 +8049,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"\x87\x02\n" +
+	"\x05event\"\x9f\x02\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
@@ -8033,7 +8060,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rstdout_offset\x18) \x01(\x04R\fstdoutOffset\x12#\n" +
 	"\rstderr_offset\x18* \x01(\x04R\fstderrOffset\x12\x10\n" +
 	"\x03cut\x18+ \x01(\bR\x03cut\x12\x12\n" +
-	"\x04gone\x18, \x01(\bR\x04gone\x12\x10\n" +
+	"\x04gone\x18, \x01(\bR\x04gone\x12\x16\n" +
+	"\x06unsent\x18- \x01(\bR\x06unsent\x12\x10\n" +
 	"\x03fed\x18< \x01(\x04R\x03fed\"\xcc\x02\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
@@ -8217,13 +8245,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.FileInfoR\aentries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x81\x01\n" +
+	"generation\"\xb0\x01\n" +
 	"\vDialRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"half_close\x18F \x01(\bR\thalfClose\"4\n" +
+	"half_close\x18F \x01(\bR\thalfClose\x12\x1b\n" +
+	"\tmarks_end\x18G \x01(\bR\bmarksEnd\x12\x10\n" +
+	"\x03end\x18H \x01(\bR\x03end\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
 	"\x03end\x18F \x01(\bR\x03end2\x88\x12\n" +
