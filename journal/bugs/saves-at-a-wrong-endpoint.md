@@ -10,6 +10,16 @@
 
 **Cost.** One small read after a pack's write, which a save waits for. An endpoint that has passed within 0.2 s is not asked again.
 
-**Limits.** A copy that has the latest mark passes: one under 30 s old, or a live replica that is named beside its original in one URL.
+**A live replica** has the latest mark too, but keeps what is written to it. So each role gives each endpoint one small object, and looks for that at the others (`blob/agreement.go`).
+An endpoint takes no pack or mark while another, which can read the cluster's mark, has said that it lacks that object. A silent endpoint keeps its last word, so the replica is not used in the original's outage either.
+It costs a role one write for each endpoint and one read for each pair, once. Beside a silent endpoint its first save waits up to a second, and the rest is repeated every 5 s while it writes.
+Looking for each pack at the other endpoints would also cover an endpoint that changes, but would make every save wait for the slowest, and would forget all in an outage.
 
-**Test.** `TestNoSaveIsAcknowledgedAtAnEndpointOfAnotherStore`, `TestAJanitorPutsNoMarkAtAnEndpointOfAnotherStore` and `TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore`. Each failed without the fix. The check's own script was not kept, and so was not rerun.
+**Limits.**
+- OU-15: a replica passes while its original has not answered that role within a second since it started, or if an endpoint comes to lead to one later. Expected to fail: `TestNoSaveIsAcknowledgedAtAnEndpointThatBecomesAReplica`.
+- OU-16: a copy that has the latest mark passes. Expected to fail: `TestAStoreThatRestartsOnARecentCopyIsNoticed`.
+  If it has all that was saved, it answers every request as the original would, so nothing can tell. If it has less, that was lost when the copy was put back, and what is left to gain is a refusal of the saves that follow.
+  Two cures were worked out, and not built. A host could ask for its own last witness; but a janitor marks the copy within 30 s, and only that mark can say that an operator has accepted a copy. A mark after each save only narrows the window to a second, for 86,400 marks a day (OV-3).
+  A whole cure confirms each witness in etcd before its save is answered, which is a second write for every save, and a new protocol.
+
+**Test.** `TestNoSaveIsAcknowledgedAtAnEndpointOfAnotherStore`, `TestNoSaveIsAcknowledgedAtALiveReplica`, `TestAJanitorPutsNoMarkAtAnEndpointOfAnotherStore` and `TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore`. Each failed without the fix. The check's own script was not kept, and so was not rerun.

@@ -1,8 +1,10 @@
 package bugs
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -250,4 +252,34 @@ func TestRolesThatStartOnAnEmptiedEtcdServeNoEmptyCluster(t *testing.T) {
 	s.awaitProblem("has lost its data")
 	s.start("janitor", "janitor", "--name", "janitor", "--store", s.path("store"), "--new-cluster")
 	must(s.run("gc"))(t)
+}
+
+// OU-15. The replica gets all that the bucket does, at once, and so always has the latest mark.
+func TestNoSaveIsAcknowledgedAtALiveReplica(t *testing.T) {
+	t.Parallel()
+	s, store, replica := newSite(t), newBucket(), newBucket()
+	right, wrong := store.listen(t), replica.listen(t)
+	defer s.shutDown()
+	right.fault.Store(new(func(w http.ResponseWriter, r *http.Request, real http.Handler) {
+		if body, err := io.ReadAll(r.Body); err == nil {
+			copied := r.Clone(r.Context())
+			copied.Body, r.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
+			replica.ServeHTTP(httptest.NewRecorder(), copied)
+			real.ServeHTTP(w, r)
+		}
+	}))
+	wrong.fault.Store(new(func(w http.ResponseWriter, r *http.Request, real http.Handler) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/ask/") { // as luck may have it
+			(*right.fault.Load())(w, r, store)
+		} else {
+			real.ServeHTTP(w, r)
+		}
+	}))
+	s.startOn(right.url, strings.Replace(right.url, "/bucket", ","+must(url.Parse(wrong.url))(t).Host+"/bucket", 1))
+	box := s.withState("")
+	for range 12 { // each goes to an endpoint at random
+		check(t, box.Write(t.Context(), "/state", []byte(rand.Text())))
+		must(box.Snapshot(t.Context()))(t)
+	}
+	must(s.run("fsck"))(t)
 }

@@ -102,6 +102,9 @@ type prefixed struct {
 }
 
 func (p prefixed) Put(ctx context.Context, name string, data []byte) error {
+	if p.guarding != nil {
+		p.guarding.compareAll(ctx, p.store)
+	}
 	if g := p.guarding; g != nil && (strings.HasPrefix(name, g.under) || guardsFirst(ctx)) {
 		return g.put(ctx, p.store, p.prefix+name, data)
 	}

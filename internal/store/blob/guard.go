@@ -32,6 +32,8 @@ type guarding struct {
 	guard         Guard
 	// passed has when each endpoint last did.
 	passed sync.Map
+	// agreements has each endpoint's.
+	agreements sync.Map
 }
 
 // Guarded is Prefixed, but asks guard about each Put under that prefix.
@@ -72,6 +74,9 @@ func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
 		return nil
 	}
 	err := g.guard(ctx, endpointView{s, c, g.prefix})
+	if err == nil {
+		err = g.checkAgreement(ctx, s, c)
+	}
 	if errors.Is(err, ErrOtherStore) {
 		return refusal{err}
 	} else if err == nil {

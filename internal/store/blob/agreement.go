@@ -1,0 +1,179 @@
+package blob
+
+import (
+	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// A live replica passes any guard, as it has whatever its original has. But what is written to it stays there. So each endpoint is
+// once given an object of its own, and takes no guarded write while another endpoint of the cluster's store has said that it lacks that.
+
+const (
+	// agreementWait bounds a comparison, and so the wait of a first write beside an endpoint that is silent.
+	agreementWait = time.Second
+	// agreementRest lies between the comparisons that have left something open.
+	agreementRest = 5 * time.Second
+)
+
+// An agreement is what the other endpoints have said of one's writes.
+type agreement struct {
+	// probe is the object's name while some endpoint lacks it, which a replica may do for a while. It is the running comparison's.
+	probe string
+
+	mu      sync.Mutex
+	sees    map[*minio.Core]bool
+	running bool
+	ended   time.Time
+	// compared is closed at the end of the first comparison in which the endpoint took its object, or else of the latest.
+	compared chan struct{}
+	tookOne  bool
+}
+
+// agreementOf also begins a comparison, if one is due.
+func (g *guarding) agreementOf(s *s3Store, c *minio.Core) (_ *agreement, compared <-chan struct{}) {
+	known, _ := g.agreements.LoadOrStore(c, &agreement{sees: map[*minio.Core]bool{}})
+	a := known.(*agreement)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if seeing, _ := a.countLocked(); !a.running && seeing < len(s.endpoints.all)-1 && time.Since(a.ended) > agreementRest {
+		done := make(chan struct{})
+		if a.running = true; !a.tookOne {
+			a.compared = done
+		}
+		go func() {
+			defer close(done)
+			took := g.compare(s, c, a)
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.running, a.ended, a.tookOne = false, time.Now(), a.tookOne || took
+		}()
+	}
+	return a, a.compared
+}
+
+func (a *agreement) countLocked() (seeing, lacking int) {
+	for _, sees := range a.sees {
+		if sees {
+			seeing++
+		}
+	}
+	return seeing, len(a.sees) - seeing
+}
+
+func (a *agreement) lacking() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, lacking := a.countLocked()
+	return lacking
+}
+
+// compareAll has the comparisons under way before a guarded write needs them, once the guard has something to look for.
+func (g *guarding) compareAll(ctx context.Context, store Store) {
+	if s, ok := store.(*s3Store); ok && len(s.endpoints.all) > 1 && g.guard(ctx, emptyView{}) != nil {
+		for _, e := range s.endpoints.all {
+			g.agreementOf(s, e.client)
+		}
+	}
+}
+
+// checkAgreement fails with ErrOtherStore if what c takes is known not to reach another endpoint.
+func (g *guarding) checkAgreement(ctx context.Context, s *s3Store, c *minio.Core) error {
+	if len(s.endpoints.all) == 1 {
+		return nil
+	}
+	a, compared := g.agreementOf(s, c)
+	select {
+	case <-compared:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if a.lacking() > 0 {
+		return fmt.Errorf("%w: another endpoint lacks what %s is given, so one of them is a copy", ErrOtherStore, c.EndpointURL().Host)
+	}
+	return nil
+}
+
+func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), agreementWait)
+	defer cancel()
+	if a.probe == "" {
+		a.probe = "write-probe-" + rand.Text()
+	}
+	data := []byte(a.probe)
+	sum, lent, name := md5.Sum(data), lend(data), g.prefix+a.probe
+	defer lent.end()
+	if took = s.tryPut(ctx, c, name, lent, sum[:], s.isExpress) == nil; took {
+		var all sync.WaitGroup
+		for _, e := range s.endpoints.all {
+			if e.client != c {
+				all.Go(func() { g.lookForProbe(ctx, endpointView{s, e.client, g.prefix}, a) })
+			}
+		}
+		all.Wait()
+	}
+	if a.lacking() == 0 {
+		a.probe = ""
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), ProbeTimeout)
+			defer cancel()
+			_ = c.RemoveObject(ctx, s.bucket, name, minio.RemoveObjectOptions{}) // or else a few bytes stay
+		}()
+	}
+	return took
+}
+
+// lookForProbe notes the word of another endpoint. One that is silent keeps its last, and one that fails the guard has none.
+func (g *guarding) lookForProbe(ctx context.Context, other endpointView, a *agreement) {
+	for ctx.Err() == nil {
+		_, sees, err := other.store.read(ctx, other.client, g.prefix+a.probe, 0, 1)
+		if err != nil && (!isFinal(err) || errorCode(err) != minio.NoSuchKey) || err == nil && !sees {
+			return
+		}
+		view := &readingView{endpointView: other}
+		if !sees {
+			err = g.guard(ctx, view)
+		}
+		lacks := !sees && err == nil && view.hasRead
+		a.mu.Lock()
+		if sees || lacks {
+			a.sees[other.client] = sees
+		} else if errors.Is(err, ErrOtherStore) {
+			delete(a.sees, other.client)
+		}
+		if a.mu.Unlock(); !lacks {
+			return
+		}
+		time.Sleep(agreementWait / 10)
+	}
+}
+
+// readingView tells an endpoint that lacks one object from one that denies them all.
+type readingView struct {
+	endpointView
+	hasRead bool
+}
+
+func (v *readingView) Has(ctx context.Context, name string) bool {
+	_, _, err := v.store.read(ctx, v.client, v.prefix+name, 0, 1)
+	v.hasRead = err == nil
+	return v.hasRead
+}
+
+func (v *readingView) Names(ctx context.Context, prefix string) ([]string, error) {
+	names, err := v.endpointView.Names(ctx, prefix)
+	v.hasRead = slices.ContainsFunc(names, func(name string) bool { return v.Has(ctx, name) })
+	return names, err
+}
+
+type emptyView struct{}
+
+func (emptyView) Has(context.Context, string) bool                { return false }
+func (emptyView) Names(context.Context, string) ([]string, error) { return nil, nil }
