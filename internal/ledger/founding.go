@@ -41,7 +41,7 @@ func (l *Ledger) refuseOtherClusters(ctx context.Context, store blob.Store) erro
 	left, enough := objectsSearched, errors.New("enough")
 	err := store.List(ctx, "", func(info blob.Info) error {
 		if found := clustersObject.FindStringSubmatch(info.Name); found != nil && found[1] != l.cluster {
-			return fmt.Errorf("etcd holds no cluster, and the store holds the cluster %s: check --etcd, or restore etcd from its backup; "+
+			return fmt.Errorf("etcd holds no cluster, and the store holds the cluster %s: check --etcd, and that most of its members are up, or restore etcd from its backup; "+
 				"to start another cluster in this store, give --new-cluster", found[1])
 		}
 		if left--; left == 0 {
@@ -55,9 +55,14 @@ func (l *Ledger) refuseOtherClusters(ctx context.Context, store blob.Store) erro
 	return err
 }
 
-// AwaitFounded returns once the cluster is not provisional. It fails with ErrWrongCluster if etcd is restored instead.
+// AwaitFounded returns once the cluster is not provisional. It fails with ErrWrongCluster if etcd is restored instead,
+// or if most of its members turn out to hold another cluster.
 func (l *Ledger) AwaitFounded(ctx context.Context) error {
-	for l.Provisional() && sleep(ctx, RenewInterval/20) == nil {
+	const looksAtEach = 40
+	for look := 1; l.Provisional() && sleep(ctx, RenewInterval/20) == nil; look++ {
+		if members, ok := l.store.(kv.Cluster); ok && look%looksAtEach == 0 {
+			members.MoveOn()
+		}
 		if _, err := l.GetStoreMark(ctx); errors.Is(err, ErrWrongCluster) {
 			return err
 		}

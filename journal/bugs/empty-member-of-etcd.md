@@ -11,5 +11,7 @@ A role that starts asks each member that answers before it takes etcd for empty.
 
 **Test.** `TestAnEmptyMemberOfEtcdEndsNoHost`. It failed without the fix.
 
-**Open (EB-5).** An independent check started a gateway while only the empty member answered. It stayed there after the quorum was back, and served nothing; a janitor exited, and advised a restore or `--new-cluster`.
-A role should take etcd for empty only once most members have said so. No test shows that.
+**EB-5.** An independent check started a gateway while only the empty member answered. It stayed there after the quorum was back, and served nothing; a janitor exited, and advised a restore or `--new-cluster`.
+A gateway whose cluster has not been founded now turns to the next member every 2 s. Once most hold another cluster it exits, as after a restore, and its service manager starts it there. The janitor still exits, and its advice names the quorum.
+Waiting for most members before taking etcd for empty would keep a new cluster with one dead address from starting.
+`TestARoleThatStartedBesideAnEmptyMemberFindsTheOthers` failed without the fix.

@@ -201,3 +201,21 @@ func TestADrillOnTheRealStoreCollectsNothingWhileNoJanitorObjects(t *testing.T) 
 		t.Errorf("the drill has collected %d packs", res.DeletedPacks)
 	}
 }
+
+// EB-5.
+func TestARoleThatStartedBesideAnEmptyMemberFindsTheOthers(t *testing.T) {
+	s, ctx := newSite(t), t.Context()
+	s.startJanitor("store")
+	must(s.run("gc"))(t)
+	empty := must(embedded.Start(ctx, embedded.Config{Dir: t.TempDir(), NoSync: true}))(t)
+	defer empty.Close()
+	var others atomic.Pointer[embedded.Server]
+	records := must(ledger.Open(ctx, ledger.Config{Endpoints: append(empty.Endpoints(), distantEtcd(t, &others), distantEtcd(t, &others)), Provisional: true}))(t)
+	defer records.Close()
+	others.Store(s.etcd)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if err := records.AwaitFounded(ctx); !errors.Is(err, ledger.ErrWrongCluster) {
+		t.Errorf("it stays with the empty member: %v", err)
+	}
+}
