@@ -270,7 +270,9 @@ func (h *Host) takeSalvaged(ctx context.Context, next *ledger.Sandbox) error {
 			return cmp.Or(err, api.Errorf(api.Unavailable, "its files are still being salvaged"))
 		}
 	}
-	if len(salvage.GetRoot()) == 0 {
+	if len(salvage.GetRoot()) == 0 && salvage.GetBy() != "" {
+		return api.Errorf(api.Invalid, "its host went away while it was salvaging the files; ask again if it comes back, or give them up and resume it without `salvaged`")
+	} else if len(salvage.GetRoot()) == 0 {
 		return api.Errorf(api.Invalid, "none of its files were salvaged, as %s; resume it without `salvaged`", cmp.Or(salvage.GetFailure(), "its host did not keep them"))
 	}
 	root, err := next.Salvaged()
