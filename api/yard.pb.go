@@ -2761,7 +2761,10 @@ type BatchRequest struct {
 	// processes where this one asks for salvaged files or the other way round, is SANDBOX_LOST.
 	Generations map[string]uint64 `protobuf:"bytes,132,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For Resume: where these services now are, for the sandboxes that have them, live ones too. Headers stay unless some are given.
-	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Services map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// An earlier try of this call is undecided. A refusal then spends the key too, so that try can no longer act.
+	// Off, as a caller may send a refused request again. The SDKs turn it on for their own repeats. See journal/bugs/late-tries.md.
+	Repeat        bool `protobuf:"varint,210,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2899,6 +2902,13 @@ func (x *BatchRequest) GetServices() map[string]*Service {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *BatchRequest) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
 }
 
 // Progress reports each sandbox of a batch once. One failure stops no other.
@@ -3377,8 +3387,10 @@ type ImportImageRequest struct {
 	// A pull turns it on, so that a name keeps its content though its tag moves. It gains no speed. See journal/images-by-reference.md.
 	IfAbsent bool `protobuf:"varint,120,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// As in Image.
-	Manifest      string `protobuf:"bytes,121,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Manifest string `protobuf:"bytes,121,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Key      string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// As in BatchRequest.
+	Repeat        bool `protobuf:"varint,210,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3462,6 +3474,13 @@ func (x *ImportImageRequest) GetKey() string {
 	return ""
 }
 
+func (x *ImportImageRequest) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
 type PullImageRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
@@ -3542,6 +3561,8 @@ type BuildImageRequest struct {
 	// In place of a Dockerfile that is not UTF-8, as one with a comment in Latin-1.
 	RawDockerfile []byte `protobuf:"bytes,60,opt,name=raw_dockerfile,json=rawDockerfile,proto3" json:"raw_dockerfile,omitempty"`
 	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
+	// As in BatchRequest.
+	Repeat        bool `protobuf:"varint,210,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3637,6 +3658,13 @@ func (x *BuildImageRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *BuildImageRequest) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
 }
 
 type NameImageRequest struct {
@@ -7786,7 +7814,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rremove_labels\x18\x97\x01 \x03(\tR\fremoveLabels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\x95\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x04\x10\x05\"\xae\x06\n" +
 	"\fBatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12=\n" +
@@ -7802,7 +7830,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
 	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x12M\n" +
 	"\vgenerations\x18\x84\x01 \x03(\v2*.forkyard.v1.BatchRequest.GenerationsEntryR\vgenerations\x12D\n" +
-	"\bservices\x18\x8c\x01 \x03(\v2'.forkyard.v1.BatchRequest.ServicesEntryR\bservices\x1a9\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2'.forkyard.v1.BatchRequest.ServicesEntryR\bservices\x12\x17\n" +
+	"\x06repeat\x18\xd2\x01 \x01(\bR\x06repeat\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
@@ -7856,7 +7885,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05ADDED\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\f\n" +
-	"\bMODIFIED\x10\x03\"\xc6\x01\n" +
+	"\bMODIFIED\x10\x03\"\xdf\x01\n" +
 	"\x12ImportImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12\x10\n" +
@@ -7864,11 +7893,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\astacked\x18< \x01(\bR\astacked\x12\x1b\n" +
 	"\tif_absent\x18x \x01(\bR\bifAbsent\x12\x1a\n" +
 	"\bmanifest\x18y \x01(\tR\bmanifest\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"h\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x17\n" +
+	"\x06repeat\x18\xd2\x01 \x01(\bR\x06repeat\"h\n" +
 	"\x10PullImageRequest\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1a\n" +
-	"\bpassword\x18\x03 \x01(\tR\bpassword\"\xec\x02\n" +
+	"\bpassword\x18\x03 \x01(\tR\bpassword\"\x85\x03\n" +
 	"\x11BuildImageRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -7880,7 +7910,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\anetwork\x18\x06 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12\x10\n" +
 	"\x03tar\x18\a \x01(\fR\x03tar\x12%\n" +
 	"\x0eraw_dockerfile\x18< \x01(\fR\rrawDockerfile\x12\x10\n" +
-	"\x03key\x18\b \x01(\tR\x03key\x1a7\n" +
+	"\x03key\x18\b \x01(\tR\x03key\x12\x17\n" +
+	"\x06repeat\x18\xd2\x01 \x01(\bR\x06repeat\x1a7\n" +
 	"\tArgsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x01\n" +

@@ -182,7 +182,12 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 		ctx, cancel = context.WithTimeout(ctx, max(b.Deadline, 0)+deadlineGrace)
 		defer cancel()
 	}
+	tries := 0
 	err := c.retry(ctx, func(progressed func()) error {
+		if tries++; tries == 2 {
+			req = proto.CloneOf(req)
+			req.Repeat = true
+		}
 		if b.Deadline != 0 {
 			req = proto.CloneOf(req)
 			req.Deadline = durationpb.New(max(time.Until(due), min(b.Deadline, time.Millisecond)))

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -41,7 +40,7 @@ func (c *Client) Import(ctx context.Context, first *api.ImportImageRequest, tar 
 
 // ImportFrom is Import that tries again while the cluster is unavailable, with a new tar from open each time. It closes each.
 func (c *Client) ImportFrom(ctx context.Context, open func() (*api.ImportImageRequest, io.ReadCloser, error)) (image *api.Image, err error) {
-	key := NewKey()
+	key, repeat := NewKey(), false
 	err = c.retry(ctx, func(func()) error {
 		first, tar, err := open()
 		if err != nil {
@@ -49,7 +48,10 @@ func (c *Client) ImportFrom(ctx context.Context, open func() (*api.ImportImageRe
 		}
 		defer tar.Close()
 		first = proto.CloneOf(first)
-		first.Key = cmp.Or(first.Key, key)
+		if first.Key == "" { // the caller's own may be sent again after a refusal
+			first.Key, first.Repeat = key, repeat
+		}
+		repeat = true
 		image, err = c.Import(ctx, first, localReader{tar})
 		return err
 	})

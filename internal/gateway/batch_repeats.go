@@ -38,7 +38,7 @@ func (b *batch) unlessFailed(records []*ledger.Sandbox, report report) []*ledger
 	return records
 }
 
-// noteFailures makes the failures of a pause or a resume final, or else undecided. A refusal is none, as its caller may ask again.
+// noteFailures makes the failures of a pause or a resume final, or else undecided. A first try's refusal is none, as its caller may ask again.
 // The record of a save that no host can restore is left alone, for a build that can.
 func (b *batch) noteFailures(ctx context.Context, outcomes []*api.Outcome) {
 	if b.kind != pausing && b.kind != resuming {
@@ -46,8 +46,9 @@ func (b *batch) noteFailures(ctx context.Context, outcomes []*api.Outcome) {
 	}
 	kinds := map[string]api.Failure_Kind{}
 	for _, o := range outcomes {
-		if o.Failure != nil && !undecided(o.Failure) && !slices.Contains([]api.Failure_Kind{api.NotFound, api.Refused, api.Incompatible}, o.Failure.Kind) {
-			kinds[o.Id] = o.Failure.Kind
+		kind := o.Failure.GetKind()
+		if o.Failure != nil && !undecided(o.Failure) && kind != api.NotFound && kind != api.Incompatible && (kind != api.Refused || b.req.Repeat) {
+			kinds[o.Id] = kind
 		}
 	}
 	if err := b.ledger.NoteFailures(ctx, b.kind, b.req.Key, kinds); err != nil {

@@ -22,7 +22,7 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 	if err := checkNetwork(req.Network); err != nil {
 		return nil, err
 	}
-	return g.putImage(ctx, req.Name, req.Key, func(once string) (*api.Image, error) {
+	return g.putImage(ctx, req.Name, req.Key, req.Repeat, func(once string) (*api.Image, error) {
 		image, err := g.build(ctx, in, once)
 		return image, unlessCut(in, err)
 	})

@@ -69,6 +69,8 @@ func (g *Gateway) watchContact(ctx context.Context) {
 	for heard(); sleep(ctx, pingInterval) == nil; {
 		g.pingHosts(ctx, heard)
 		switch {
+		case g.stillness.check() != nil:
+			g.contact.set(errStoodStill)
 		case g.wrongCluster.Load():
 			g.contact.set(errWrongCluster)
 		case g.ledger.Silence() > lostAfter:

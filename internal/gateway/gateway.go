@@ -63,6 +63,8 @@ type Gateway struct {
 	builder *builder.Builder
 	pulls   *builder.Pulls
 	contact contact
+	// stillness is asked before each write, and each call to a host.
+	stillness stillness
 	// noOpenEgress is as in Config.
 	noOpenEgress bool
 	// wrongCluster is what watchCluster last found.
@@ -112,6 +114,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		g.contact.set(errUnfounded)
 	}
 	g.ledger.WatchSpace(ctx)
+	g.ledger.WriteOnlyIf(g.stillness.check)
 	for _, key := range config.APIKeys {
 		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing
 	}
@@ -131,7 +134,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 // Handler serves everything on the gateway's port.
 func (g *Gateway) Handler() http.Handler {
-	return g.multiplexed(g.contact.advise(g.handler(connect.WithInterceptors(&g.contact))))
+	return g.multiplexed(g.stillness.bound(g.contact.advise(g.handler(connect.WithInterceptors(&g.contact)))))
 }
 
 func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {

@@ -57,11 +57,11 @@ func (g *Gateway) ListImages(ctx context.Context, req *api.ListImagesRequest) (*
 }
 
 // putImage is once for a call that ends by committing an image.
-func (g *Gateway) putImage(ctx context.Context, name, key string, try func(once string) (*api.Image, error)) (*api.Image, error) {
+func (g *Gateway) putImage(ctx context.Context, name, key string, repeat bool, try func(once string) (*api.Image, error)) (*api.Image, error) {
 	if err := checkImageName(name); err != nil {
 		return nil, err
 	}
-	answer, err := g.once(ctx, ledger.PutImage, name, key, func(once string) (*api.Answer, error) {
+	answer, err := g.once(ctx, ledger.PutImage, name, key, repeat, func(once string) (*api.Answer, error) {
 		image, err := try(once)
 		return &api.Answer{Image: image}, err
 	})
@@ -73,7 +73,7 @@ func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*ap
 	if len(req.Origin) > maxLabelSize {
 		return nil, invalid("an origin has at most %d bytes", maxLabelSize)
 	}
-	return g.putImage(ctx, req.Name, req.Key, func(once string) (*api.Image, error) { return g.nameImage(ctx, req, once) })
+	return g.putImage(ctx, req.Name, req.Key, false, func(once string) (*api.Image, error) { return g.nameImage(ctx, req, once) })
 }
 
 func (g *Gateway) nameImage(ctx context.Context, req *api.NameImageRequest, once string) (*api.Image, error) {
@@ -130,7 +130,7 @@ func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.
 		return nil, err
 	}
 	g.keepToLevel(in.Msg().Spec)
-	return g.putImage(ctx, in.Msg().Name, in.Msg().Key, func(string) (*api.Image, error) {
+	return g.putImage(ctx, in.Msg().Name, in.Msg().Key, in.Msg().Repeat, func(string) (*api.Image, error) {
 		image, err := g.importOnHost(ctx, in)
 		return image, unlessCut(in, err)
 	})

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -100,5 +101,29 @@ func TestAnOperatorsCallActsOnce(t *testing.T) {
 	must(y.Yard.DeclareRestore(ctx, &api.DeclareRestoreRequest{Key: "key"}))
 	if state := must(y.ledger.GetMember(ctx, after)).State; state != ledger.Live {
 		t.Errorf("a host that started after the restore is %v", state)
+	}
+}
+
+// CO-1: the first try is held up, and its repeat is refused.
+func TestATryWhoseRepeatWasRefusedDoesNotLandLater(t *testing.T) {
+	y, ctx := newYard(t), t.Context()
+	box := must(y.save(&ledger.Snapshot{ID: "s"}).Fork(ctx, 1))[0]
+	must(y.Pause(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}}))
+	refuse := func(_ context.Context, _ *api.BatchRequest, _ []*ledger.Sandbox, report report) {
+		report(failed(box.ID, api.Errorf(api.Refused, "no room")))
+	}
+	for _, repeat := range []bool{true, false} { // a caller may send a refused first try again
+		key := fmt.Sprint(repeat)
+		req := &api.BatchRequest{Key: key, Ids: []string{box.ID}, Repeat: repeat}
+		must(0, y.gateway.runBatch(ctx, req, nil, refuse, resuming, func(*api.Progress) error { return nil }))
+		if outcomesOf(y.Yard.Resume(ctx, &api.BatchRequest{Key: key, Ids: req.Ids})); y.record(box).Paused() != repeat {
+			t.Errorf("after a refusal with repeat=%v, another try leaves it paused: %v", repeat, !repeat)
+		}
+
+		_, _ = y.gateway.putImage(ctx, "image", key, repeat, func(string) (*api.Image, error) { return nil, api.Errorf(api.Refused, "no room") })
+		_, _ = y.Yard.NameImage(ctx, &api.NameImageRequest{Name: "image", Snapshot: "s", Key: key})
+		if _, err := y.ledger.GetImage(ctx, "image"); (err != nil) != repeat {
+			t.Errorf("after a refusal with repeat=%v and another try, the image gives %v", repeat, err)
+		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // once makes a try of a call whose one write spends the name that try is given, and answers as the call's first decided try did.
-// A try that fails for good, or has nothing to do, spends it too (rule 14).
-func (g *Gateway) once(ctx context.Context, kind, subject, key string, try func(once string) (*api.Answer, error)) (*api.Answer, error) {
+// A try that fails for good, or has nothing to do, spends it too (rule 14). So does the refusal of a repeat.
+func (g *Gateway) once(ctx context.Context, kind, subject, key string, repeat bool, try func(once string) (*api.Answer, error)) (*api.Answer, error) {
 	if err := checkKey(key); err != nil {
 		return nil, err
 	}
@@ -25,7 +25,7 @@ func (g *Gateway) once(ctx context.Context, kind, subject, key string, try func(
 	if err != nil {
 		answer = &api.Answer{Failure: ledger.FailureOf(err)}
 	}
-	if answer.GetFailure().GetKind() == api.Refused { // its caller may ask again
+	if answer.GetFailure().GetKind() == api.Refused && !repeat { // its caller may ask again
 		var first *api.Answer
 		first, err = g.ledger.AnswerOf(ctx, name)
 		answer = cmp.Or(first, answer)
@@ -40,7 +40,7 @@ func (g *Gateway) once(ctx context.Context, kind, subject, key string, try func(
 
 // onceDone is once for a call whose answer is empty.
 func (g *Gateway) onceDone(ctx context.Context, kind, subject, key string, try func(once string) error) (*api.Empty, error) {
-	_, err := g.once(ctx, kind, subject, key, func(once string) (*api.Answer, error) { return nil, try(once) })
+	_, err := g.once(ctx, kind, subject, key, false, func(once string) (*api.Answer, error) { return nil, try(once) })
 	return &api.Empty{}, err
 }
 

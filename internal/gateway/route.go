@@ -25,6 +25,7 @@ type peer struct {
 	bury context.CancelFunc
 
 	inherited *inherited
+	stillness *stillness
 }
 
 func (g *Gateway) peer(status ledger.Status) *peer {
@@ -32,7 +33,7 @@ func (g *Gateway) peer(status ledger.Status) *peer {
 	defer g.mu.Unlock()
 	p := g.peers[status.ID]
 	if p == nil {
-		p = &peer{id: status.ID, name: status.Name, host: g.dialer.Host(status.Address), guest: g.dialer.Guest(status.Address), inherited: g.inherited}
+		p = &peer{id: status.ID, name: status.Name, host: g.dialer.Host(status.Address), guest: g.dialer.Guest(status.Address), inherited: g.inherited, stillness: &g.stillness}
 		p.life, p.bury = context.WithCancel(context.Background())
 		g.peers[status.ID] = p
 	}
@@ -83,6 +84,9 @@ func (p *peer) alive() error {
 func (p *peer) do(ctx context.Context, call func(context.Context, *peer) error) error {
 	if !p.inherited.mayCall(p.id) {
 		return api.Errorf(api.Unavailable, "host %s has not renewed in this gateway's etcd since the gateway started", p.name)
+	}
+	if err := p.stillness.check(); err != nil {
+		return api.Errorf(api.Unavailable, "%v", err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -26,7 +26,7 @@ func (g *Gateway) RenewRun(ctx context.Context, req *api.RenewRunRequest) (*api.
 	if req.Keep != nil {
 		keep = req.Keep.AsDuration()
 	}
-	answer, err := g.once(ctx, "renew run", req.Name, req.Key, func(once string) (*api.Answer, error) {
+	answer, err := g.once(ctx, "renew run", req.Name, req.Key, false, func(once string) (*api.Answer, error) {
 		renewal, err := g.ledger.RenewRun(ctx, req.Name, req.Lease.AsDuration(), keep, req.Last, once)
 		return &api.Answer{Renewal: renewal}, err
 	})

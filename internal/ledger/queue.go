@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -54,6 +55,9 @@ type request struct {
 }
 
 type lanes struct {
+	// mayWrite is WriteOnlyIf's, or nil.
+	mayWrite func() error
+
 	name string
 	// members is how many the last view of them had.
 	members atomic.Int64
@@ -172,6 +176,20 @@ func (l *Ledger) dispatchLocked() {
 	}
 }
 
+// WriteOnlyIf has each change fail as ErrUnavailable if check does, just before it would be sent.
+func (l *Ledger) WriteOnlyIf(check func() error) {
+	l.lanes.mu.Lock()
+	defer l.lanes.mu.Unlock()
+	l.lanes.mayWrite = check
+}
+
+func (q *lanes) mayWriteLocked() error {
+	if q.mayWrite == nil {
+		return nil
+	}
+	return q.mayWrite()
+}
+
 // pace gives the queue a window.
 func (q *lanes) pace() {
 	q.mu.Lock()
@@ -263,7 +281,7 @@ func (q *lanes) takeLocked(limit int) (batch []*request, bytes int) {
 			break
 		}
 		seen++
-		if err := r.ctx.Err(); err != nil {
+		if err := cmp.Or(r.ctx.Err(), q.mayWriteLocked()); err != nil {
 			r.dropLocked(fmt.Errorf("%w: %w", ErrUnavailable, err))
 			continue
 		}

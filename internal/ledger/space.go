@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
@@ -67,6 +69,8 @@ type space struct {
 	spared, usedAtCount int64
 	// watched says that a goroutine is measuring.
 	watched bool
+	// keys paces Spend while etcd is nearly full.
+	keys *rate.Limiter
 }
 
 // WatchSpace measures etcd until ctx ends. Without it, that is done only while records are being written, or room is short.

@@ -3,7 +3,10 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -47,10 +50,12 @@ func (c *change) spend(once string, answer *api.Answer) {
 }
 
 // Spend spends a key with no other change, or fails with ErrRepeated.
-// The last sixth of etcd's quota is kept for pauses and deletions, which there do without their keys.
 func (l *Ledger) Spend(ctx context.Context, once string, answer *api.Answer) error {
-	if once == "" || l.nearlyFull() {
+	if once == "" {
 		return nil
+	}
+	if err := l.awaitRoomForKey(ctx); err != nil {
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error()) // a refusal would be an answer
 	}
 	ch := new(change)
 	ch.spend(once, answer)
@@ -58,10 +63,25 @@ func (l *Ledger) Spend(ctx context.Context, once string, answer *api.Answer) err
 	return err
 }
 
-func (l *Ledger) nearlyFull() bool {
-	l.space.mu.Lock()
-	defer l.space.mu.Unlock()
-	return l.checkSpaceLocked(-l.space.seen.Quota/6, rewrites) != nil
+const (
+	// keyBytes is about what a spent key takes of etcd, with its history.
+	keyBytes = 512
+	// The last sixth of etcd's quota is kept for pauses and deletions. There, the keys that one process remembers take this part of the quota.
+	keysShare, keysBurst = 100, 200
+)
+
+func (l *Ledger) awaitRoomForKey(ctx context.Context) error {
+	s := &l.space
+	s.mu.Lock()
+	short := l.checkSpaceLocked(-s.seen.Quota/6, rewrites)
+	if short != nil && s.keys == nil {
+		s.keys = rate.NewLimiter(rate.Limit(float64(s.seen.Quota/keysShare/keyBytes)/KeyMemory.Seconds()), keysBurst)
+	}
+	keys := s.keys
+	if s.mu.Unlock(); short == nil || errors.Is(short, errNoSpace) {
+		return short
+	}
+	return keys.Wait(ctx)
 }
 
 // Spent reports whether a key has been spent.

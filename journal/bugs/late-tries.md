@@ -28,12 +28,23 @@
 
 **Cost.** A batch by label takes one more write. A pause or a destroy by label takes one more listing, and a resume one more read for each family. A destroy by label leaves tombstones first, as a host kills before it reads a record. Each other call above writes two small keys, for 15 minutes. None of that was timed.
 
-**Limits.**
-- A key is remembered for 15 minutes, so a gateway that stands still for longer can still deliver a try. One that a client has given up as `Unavailable` was never answered.
-- `Refused` spends no key, as its caller may send the same request again (BY-2). So a late try of a refused pause, resume, import or build can still do what it asked for.
-- Clients of afa1f0ce are protected in batches. They send no key with the other calls.
-- Above two thirds of etcd's quota, a pause or a resume that changes nothing does without its key. Above five sixths so does a batch by label, and any call with nothing to do.
-- A late try of a call that has succeeded in a sandbox does nothing there, but resumes it if it is paused without a hold. Expected to fail: `test_a_late_try_ends_no_pause`.
+**Three rests, fixed later.**
+
+| Rest | Fix | Cost |
+|---|---|---|
+| A key is remembered for 15 minutes, and a gateway could stand still for longer. | One that has stood still for five ends all its requests, and for 5 s takes none, writes nothing and calls no host (`gateway/stillness.go`). That empties its sockets. Whoever runs first after the waking notices it. | Those 5 s |
+| Above five sixths of etcd's quota, a batch by label or a call with nothing to do did without its key. | They spend it, at a pace that keeps one gateway's keys to a hundredth of the quota. At `NOSPACE` they are `Unavailable`. | There, 46 such calls a second with the stock quota, after the first 200 |
+| `Refused` spent no key, as its caller may send the same request again (BY-2). | Both SDKs say `repeat` in a batch, an import or a build after an undecided try. Its refusal spends the key. | One write for each refused sandbox, in a repeat only |
+
+**Limits.** The first two can lose data, and no gateway can end them.
+- **A proxy that holds a request for over 15 minutes.** Its bytes are those of a new call with a new key, unless the cluster remembers every key for good, which no quota allows. Only a time from the client could tell them apart, and no promise rests on clients' clocks.
+- **Clients of afa1f0ce** send no key with calls on images, snapshots and runs. Their late try is byte for byte a new call, which a released program may make. They never say `repeat` either.
+- A late try can still pause or resume a sandbox, which loses nothing. It takes one of these:
+  - a pause or a resume that changed nothing above two thirds of etcd's quota, or that failed there;
+  - a resume that was `Incompatible`, or that a gateway's own held-up call to one host carries out after another has refused;
+  - a call in a sandbox that is since paused without a hold. The keys are in the saved state, but a command's late try is the same request as the repeat whose answer was lost, which needs the sandbox awake. Reads have no key. A cure needs the client to answer a challenge before each waking, which released ones cannot.
 - BY-5 has [its own entry](late-try-by-id.md).
 
-**Tests.** `TestNoCallActsAfterItsAnswer` (test/bugs) goes through the API's calls, and fails for one that has no case. `internal/gateway/late_tries_test.go`, `test_no_call_of_a_trainer_harms_the_next_one`, and `test/model/calls.pml`.
+Expected to fail: `TestATryThatAProxyHasHeldForAnHourDoesNothing`, `TestALateTryWithoutAKeyDoesNothing` and `test_a_late_try_ends_no_pause`.
+
+**Tests.** `TestNoCallActsAfterItsAnswer` (test/bugs) goes through the API's calls, and fails for one that has no case. `internal/gateway/late_tries_test.go` and `stillness_test.go`, `TestANearlyFullEtcdRemembersKeysAndStaysWithinItsQuota`, `test_no_call_of_a_trainer_harms_the_next_one`, and `test/model/calls.pml`.

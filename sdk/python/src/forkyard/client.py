@@ -324,6 +324,7 @@ class AsyncClient(Uncopied):
                     raise
                 await attempts.failed(error)
                 file.seek(0)
+                first = first | {"repeat": True}
 
     async def delete_image(self, name: str) -> None:
         """Removes an image. Sandboxes and snapshots that came from it are unharmed."""
@@ -421,6 +422,7 @@ class AsyncClient(Uncopied):
             if deadline:
                 request["deadline"] = duration(max(due - time.monotonic(), 0.001))
             stream = self._transport.stream(f"Yard/{method}", request | chosen)
+            request["repeat"] = True
             try:
                 async with aclosing(_until(due + _DEADLINE_GRACE, stream) if deadline else stream) as pages:
                     async for page in pages:

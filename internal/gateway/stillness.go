@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// A gateway that has stood still wakes with tries in its handlers and in its sockets, whose calls others have answered. Their keys
+// may have been forgotten by then. So it ends all that it has, and writes nothing while it empties its sockets (rule 14).
+
+const (
+	longestStillness = ledger.KeyMemory / 3
+	emptyingTime     = 5 * time.Second
+)
+
+var errStoodStill = errors.New("the gateway has stood still for minutes, and drops the calls that have waited for it")
+
+// stillness needs check to be called all the time, as watchContact does.
+type stillness struct {
+	mu sync.Mutex
+	// These are on CLOCK_BOOTTIME, which counts a machine's suspension too.
+	checked, emptied time.Duration
+	// awake ends at each waking.
+	awake context.Context
+	end   context.CancelFunc
+}
+
+// check fails from the very moment at which the gateway wakes, whoever asks first.
+func (s *stillness) check() error {
+	_, err := s.since()
+	return err
+}
+
+func (s *stillness) since() (awake context.Context, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var clock unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &clock) // cannot fail for this clock
+	now := time.Duration(clock.Nano())
+	if s.awake != nil && now-s.checked > longestStillness {
+		s.end()
+		s.awake, s.emptied = nil, now+emptyingTime
+	}
+	if s.checked = now; s.awake == nil {
+		s.awake, s.end = context.WithCancel(context.Background())
+	}
+	if now < s.emptied {
+		return nil, errStoodStill
+	}
+	return s.awake, nil
+}
+
+// bound lets no request outlast a stillness.
+func (s *stillness) bound(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		awake, err := s.since()
+		if err != nil {
+			w.Header().Set("Retry-After", passOverFor)
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(awake, cancel)()
+		next.ServeHTTP(w, r.WithContext(ctx))
+	})
+}

@@ -1,0 +1,30 @@
+package ledger
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
+)
+
+// CO-1.
+func TestANearlyFullEtcdRemembersKeysAndStaysWithinItsQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := &gauged{Store: kvtest.New()}
+		f := setUpOn(t, etcd)
+		etcd.percent.Store(90)
+		_ = f.CheckSpace()
+		time.Sleep(time.Minute)
+		wantErr(t, "a call", f.Spend(f.ctx, "once", nil), nil)
+		wantErr(t, "its late try", f.Spend(f.ctx, "once", nil), ErrRepeated)
+		for n, began := 0, time.Now(); time.Since(began) < KeyMemory; n++ {
+			if wantErr(t, "another call", f.Spend(f.ctx, strconv.Itoa(n), nil), nil); n*keyBytes > 2<<20 {
+				t.Fatalf("%d keys are remembered", n)
+			}
+		}
+		etcd.percent.Store(0)
+		time.Sleep(time.Minute)
+	})
+}
