@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 import json
 import os
-import signal
 
 import docker
 import e2b
 import pytest
+from bugs.rig import stopped
 from conftest import BINARY
 from hosts import daemon_of
 
@@ -26,11 +26,8 @@ async def stall(cluster, box):
         with contextlib.suppress(forkyard.NotFound):
             await box.stat("/started")
             break
-    os.kill(daemon, signal.SIGSTOP)
-    try:
+    with stopped(daemon):
         await asyncio.sleep(2)
-    finally:
-        os.kill(daemon, signal.SIGCONT)
     await box.write("/go", "")
 
 

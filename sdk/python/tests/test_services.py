@@ -408,12 +408,15 @@ def test_a_stream_has_no_header_of_an_earlier_try(yard, model, moved):
 @pytest.mark.known
 def test_the_repeat_of_a_read_is_interrupted_too(yard, model, monkeypatch):
     box = yard.create(services={"model": OLD})
-    box.exec(f"({ASK} -m 5 || echo failed) >/verdict 2>/dev/null &")
+    give_up = "until [ -e /enough ]; do sleep 0.05; done; kill $!"
+    box.exec(f"({ASK} & {give_up}; wait $! || echo failed) >/verdict 2>/dev/null &")
     model.next()
     time.sleep(3)
     box.pause()
     box.resume()
-    until(model.next().is_cut, "the job to give up")
+    again = model.next()
+    box.write("/enough", "")
+    until(again.is_cut, "the job to give up")
     time.sleep(0.5)
     monkeypatch.setattr("forkyard._keys.new_key", lambda: "both tries")
     with pytest.raises(Interrupted):

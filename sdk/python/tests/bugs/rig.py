@@ -122,10 +122,18 @@ def alive(pid):
     return False
 
 
+def is_stopped(thread):
+    with contextlib.suppress(OSError):
+        return ") T " in (thread / "stat").read_text()
+    return False
+
+
 @contextlib.contextmanager
 def stopped(pid):
+    """Its threads run on until one of them has had a core, and has taken the signal."""
     os.kill(pid, signal.SIGSTOP)
     try:
+        until(lambda: any(map(is_stopped, Path(f"/proc/{pid}/task").iterdir())), "the process to stop", every=0.001)
         yield
     finally:
         os.kill(pid, signal.SIGCONT)

@@ -29,6 +29,8 @@ def drain(fd):
     os.set_blocking(fd, False); data = b""
     while isinstance(piece := attempt(os.read, fd, 1 << 20), bytes) and piece: data += piece
     return data
+def await_state(pid, state):
+    while f") {state} " not in open(f"/proc/{pid}/stat").read(): time.sleep(.02)
 def child(f):
     if (pid := os.fork()) == 0:
         try: f()
@@ -153,7 +155,8 @@ def test_a_stopped_job_survives_beside_a_zombie(yard):
     body = """
 r, w = os.pipe()
 leader = child(lambda: (os.setpgid(0, 0), os.write(w, b"%d" % child(lambda: time.sleep(100)))))
-member = int(os.read(r, 20)); time.sleep(.2); pass; os.kill(member, signal.SIGSTOP); time.sleep(.1)
+member = int(os.read(r, 20)); os.waitid(os.P_PID, leader, os.WEXITED | os.WNOWAIT)
+os.kill(member, signal.SIGSTOP); await_state(member, "T")
 yield
 time.sleep(.2)
 return attempt(lambda: open(f"/proc/{member}/status").read().split("State:")[1].split()[0])
@@ -368,10 +371,10 @@ pid, master = pty.fork()
 if not pid:
     threading.Thread(target=time.sleep, args=(99,)).start()
     signal.signal(signal.SIGINT, signal.SIG_DFL); libc.syscall(60, 0)
-time.sleep(.3)
+await_state(pid, "Z")
 yield
-os.write(master, b"\x03"); time.sleep(.5)
-return os.waitpid(pid, os.WNOHANG)[1]
+os.write(master, b"\x03")
+return os.waitpid(pid, 0)[1]
 """
     same(yard, body, "2", rare=True)
 
