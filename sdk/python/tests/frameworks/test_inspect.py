@@ -179,8 +179,10 @@ def test_a_remote_commands_timeout_is_scored_only_without_a_pause(tmp_path, monk
         async def solve(state, generate):
             id = (await sandbox().connection()).container
 
-            sandbox().as_type(Provider)._trial._timed_from -= 9999  # so that a busy machine is no excuse
             await sandbox().exec_remote(["true"], stream=False)  # the first installs its server
+            trial = sandbox().as_type(Provider)._trial
+            trial._begin_timing()
+            trial._timed_from -= 9999  # so that a busy machine is no excuse
             poll = ExecRemoteProcess._poll
 
             async def poll_and_pause(process):
