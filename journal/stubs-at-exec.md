@@ -56,7 +56,7 @@ A program makes that call once its libraries are mapped, with one thread and no 
 
 Of the 0.66 ms, the daemon's profile has 0.44: 0.11 to write 19 pages of glibc and two of stubs, 0.08 to read and patch them, 0.04 to name the files, 0.06 for the two notices, and most of the rest in `/proc`.
 The other 0.22 is outside it, probably in waking each side twice and in freeing the copies. The prototype's 0.1 ms had one notice, a third of the pages, and checked nothing before it wrote.
-Each process holds those 21 pages, 84 KiB, and a restore writes more of them than before. The main job was not timed.
+Each process holds those 21 pages, 84 KiB, and a restore writes more of them than before. [EC-2](bugs/one-large-read.md) has added three. The main job was not timed.
 
 Using an earlier `exec`'s buffers took `true` from 1.56, 1.36 and 1.43 ms to 1.48, 1.34 and 1.41, in alternating runs on five idle cores. That is within the noise; it spares the daemon most of its garbage at an `exec`.
 Go's `sysmon` was a fifth of the daemon's time in that loop, on a busy machine.

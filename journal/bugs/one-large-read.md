@@ -1,6 +1,6 @@
 # Siblings that each read a large file in one call are lost
 
-**Ids:** LD-4. **Found by** the independent check of afa1f0ce.
+**Ids:** LD-4, and EC-2, which its fix caused. **Found by** the independent checks of afa1f0ce and 4825eda9.
 
 **How it showed.** 16 siblings each read 300 MiB with one `read`, on a host of 2 GiB. Ten or eleven were lost, and the host stood still for minutes.
 
@@ -10,7 +10,7 @@
 A sandbox has one such call at a time. Its wait for others is the host's fault, and the call gives way to any stop. A read that has been first for a second counts as made, so that the policy parks others for it.
 After two minutes in which nothing has moved it goes ahead, as it did before.
 
-**Cost.** The filter now looks at the length of every read and write, which was not timed. A large one can get KN-15's `EINTR`, from a handler without `SA_RESTART`, in the moment before the host has heard of it.
+**Cost.** The filter now looks at the length of every read and write, which was not timed.
 
 **Attempts to break it.** The check of 4825eda9 found EC-1: one sandbox's failed reads kept pledges of four times its limit, and a neighbour's wait was scored.
 Hence one call at a time, no pledge for a call that will fail, and the report as a fault (`test_failed_large_reads_hold_up_no_neighbour`).
@@ -20,5 +20,20 @@ Hence one call at a time, no pledge for a call that will fail, and the report as
 **Test.** `test_siblings_that_each_read_a_large_file_in_one_call_take_turns`, which was an expected failure. Its form with `readv` still is.
 
 **Also found by that check.** EC-3, a wait for neighbours' memory that was scored, has EC-1's cure; its case was not run again.
-**EC-2 is open, and caused by this fix:** glibc's `fread` and `fwrite` of 17 MiB gave `EINTR` in 5% of calls at 1,000 signals a second, and in none on afa1f0ce. Stubs should repeat them, which takes a new edition. `test_no_signal_fails_a_large_read_of_a_file` is expected to fail.
-The fix stays, as we judge the old bug worse: it lost every sibling in plain use, and this takes a signal within microseconds of such a call, in a program that does not repeat it.
+
+## EC-2: a signal failed a large call
+**How it showed.** Under a handler without `SA_RESTART`, glibc's `fread` and `fwrite` of 17 MiB gave `EINTR` in 5% of calls at 1,000 signals a second, and in none on afa1f0ce.
+
+**Cause.** A signal ends the wait of a reported call until the host has heard of it, as in [KN-15](answered-calls.md).
+
+**Fix.** The stubs that a program gets as it starts make the call again if it cannot block: on a regular file, a device like `/dev/null`, or with `O_NONBLOCK` (`stubs/large_calls.go`).
+The routine lies beside those for text, which no capture knows, so no format changes. musl, glibc 2.41 and `syscall()` reach it through the stubs that they had.
+
+Older glibc needs new sites. A jump after the call, as for `open`, would take every read and write through code that `pthread_cancel` cannot unwind, and a cancelled `printf` would keep its lock.
+So the jump replaces the first instruction that handles the call's errors.
+
+**Cost.** glibc 2.36's stubs no longer fit in 8 KiB. By the count of pages, each process holds 12 KiB more. The time of an `exec` was not measured again.
+
+**Still open.** A process that an older build or level 1 started, and code that makes the call itself, have no such stub.
+
+**Tests.** `bugs/test_large_calls_under_signals.py`: glibc 2.36, static or not, and static musl. All failed without the fix. The same program passed by hand on glibc 2.41. Its case of assembly is expected to fail.

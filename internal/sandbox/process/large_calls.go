@@ -7,13 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // A read or write of a file runs to its end, whoever freezes its thread. So the filter reports large ones, and each waits
 // here until the host has room for all of it. See journal/bugs/one-large-read.md.
 const (
-	leastLargeCall = 16 << 20
+	leastLargeCall = stubs.LeastLargeCall
 	// longestTransfer is the most that the kernel moves in one call.
 	longestTransfer = 2 << 30
 	largeCallPoll   = 10 * time.Millisecond

@@ -185,6 +185,9 @@ type stub struct {
 // assemble returns the stub at an address in a page, for a site whose code is at another.
 func assemble(site *Site, original uint64, page *Page, address uint64) (*stub, error) {
 	a := &assembler{address: address, page: page}
+	if site.handlesErrors() {
+		return a.errorStub(site, original, page)
+	}
 	if site.Sequel != nil {
 		return a.sequelStub(site, original, page)
 	}

@@ -51,6 +51,9 @@ func Redirect(process Process, code []Code, disk Disk, edition Edition) ([]*Page
 	for _, c := range code {
 		why := c.Obstacle
 		for _, site := range c.sitesWithin(edition) {
+			if site.handlesErrors() {
+				continue
+			}
 			if sites++; sites > maxProcessSites {
 				why = fmt.Sprintf("the process has over %d system calls that may be stat", maxProcessSites)
 				break

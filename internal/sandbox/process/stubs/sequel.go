@@ -23,6 +23,9 @@ var (
 
 // considerForLater is for a call whose numbers are evident, and that the first edition leaves alone.
 func (s *search) considerForLater(l *listing, call int, numbers []uint32) {
+	if len(numbers) == 1 && slices.Contains(transfers, numbers[0]) {
+		s.addLater(l.errorHandlerOf(call, &Sequel{CallOffset: l.start + uint64(l.all[call].at), Number: numbers[0]}))
+	}
 	if !slices.ContainsFunc(numbers, isForSecond) {
 		return
 	}

@@ -20,6 +20,11 @@ mov r10, r9; mov r8, [rsp+8]; mov r9, [rsp+16]; mov [rsp+8], r11; syscall; ret; 
 		"mov eax, 257; syscall; mov eax, 5; syscall":                                           "",
 		"mov eax, 2; jz 1f; mov eax, 85; 1: mov rdi, r8; mov rsi, r9; syscall; cmp rax, -4096": "before",
 		cancellable: "after any",
+		"mov eax, 1; syscall; cmp rax, -4096; ja 1f; ret; nop; 1: mov edx, 7":           "after 1",
+		"mov eax, 1; syscall; cmp rax, -4096; ja 1f; nop; 1: mov edx, 7":                "",
+		"jz 1f; mov eax, 1; syscall; cmp rax, -4096; ja 1f; ret; 1: mov edx, 7":         "",
+		"jz 2f; mov eax, 1; syscall; 2: cmp rax, -4096; ja 1f; ret; 1: mov edx, 7":      "",
+		"jz 2f; mov eax, 1; syscall; cmp rax, -4096; ja 1f; ret; 2: nop; 1: mov edx, 7": "",
 	} {
 		var got string
 		for _, site := range searchBytes(t, compile(t, ".cfi_startproc;"+source+"; ret; .cfi_endproc; .balign 16")).LaterSites {

@@ -15,9 +15,17 @@ import (
 // Neither a capture nor a restore knows of them.
 var textRoutines = func() (r sharedRoutines) {
 	a := &assembler{address: uint64(Second.headerSize() + len(routines.code))}
+	large := a.here()
+	a.largeCallRoutine()
 	r.sequel = a.here()
+	a.emit(0x48, 0x83, 0xf8, 0xfc) // cmp rax, -EINTR
+	uninterrupted := a.skip(shortIfNotEqual)
+	a.returnIfLarge(large)
+	uninterrupted()
 	a.textSequel()
 	r.dispatch = a.here()
+	a.emit(0x89, 0xc1) // mov ecx, eax
+	a.returnIfLarge(large)
 	a.textDispatch(r.sequel)
 	// These keep the flags and step back over the red zone themselves, which makes each stub shorter.
 	for _, entry := range []*uint64{&r.sequel, &r.dispatch} {
@@ -99,9 +107,9 @@ func (a *assembler) emitWith32(value uint32, opcode ...byte) {
 // back emits a short jump to an earlier address.
 func (a *assembler) back(opcode byte, target uint64) { a.emit(opcode, byte(target-a.here()-2)) }
 
-const rdx, rsi, rdi register = 2, 6, 7
+const rcx, rdx, rsi, rdi register = 1, 2, 6, 7
 
-// set is as short as it can be, so that glibc's stubs fit in one page with the routines.
+// set is as short as it can be, as every page has a copy of the routines.
 func (a *assembler) set(r register, value uint32) {
 	if value < 0x80 {
 		a.emit(0x6a, byte(value), 0x58+byte(r)) // push value; pop r

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .rig import PYTHON, begin, control, expect, finish, outcome, verdict
+from .rig import begin, control, expect, finish, outcome
 
 pytestmark = pytest.mark.known
 
@@ -80,17 +80,3 @@ def test_diff_outlasts_a_new_image_of_the_same_name(cluster):
     box = yard.create("task")
     yard.build_image("task", dockerfile="FROM base\nRUN touch /second")
     expect("diff", cluster.cli("diff", box.id).stderr, "")
-
-
-@pytest.mark.bug("EC-2", "large reads: interrupted", sometimes=True)
-def test_no_signal_fails_a_large_read_of_a_file(yard):
-    program = """
-open("/f", "w").truncate(17 << 20)
-fd, buffer = os.open("/f", 0), ctypes.create_string_buffer(17 << 20)
-signal.signal(signal.SIGALRM, lambda *_: None)
-signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
-failed = any(libc.pread(fd, buffer, 17 << 20, ctypes.c_long(0)) < 0 for _ in range(1000))
-signal.setitimer(signal.ITIMER_REAL, 0)
-print("interrupted" if failed else "whole")
-"""
-    expect("large reads", verdict(yard.create("base").exec, ["python3", "-c", PYTHON + program]), "whole")
