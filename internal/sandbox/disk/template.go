@@ -25,6 +25,10 @@ const (
 	maxInodes     = 16 << 20
 )
 
+// dotsFirst is a seed for the hash by which ext4 lists a directory. With it "." and ".." come before all but one name in 400,000,
+// as they do once the directory has been restored. So a listing can carry on there. See journal/bugs/listing-loses-its-dots.md.
+const dotsFirst = "1b000000-ed5e-0d60-2e2e-2e2e78174e60"
+
 // A shape is all that tells empty upper layers apart.
 type shape struct {
 	size   int64  // for the sandbox's use
@@ -112,7 +116,7 @@ func format(dir string, s shape) (*template, error) {
 	cmd := exec.Command(mkfs, "-q", "-F", "-m", "0",
 		"-b", strconv.Itoa(blockSize), "-I", strconv.Itoa(inodeSize), "-N", strconv.FormatUint(s.inodes, 10),
 		"-O", "none,extent,flex_bg,uninit_bg,sparse_super,sparse_super2,dir_index,dir_nlink,filetype,ext_attr,extra_isize,large_file,huge_file",
-		"-E", "lazy_itable_init=1,nodiscard,num_backup_sb=0",
+		"-E", "lazy_itable_init=1,nodiscard,num_backup_sb=0,hash_seed="+dotsFirst,
 		fdPath(3))
 	cmd.ExtraFiles = []*os.File{image}
 	if output, err := runChild(cmd); err != nil {

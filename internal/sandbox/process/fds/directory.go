@@ -65,7 +65,7 @@ func (c *Capture) capturePosition(d *description) error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", path.Name, err)
 	}
-	// A restored directory lists the dots first, and ext4 anywhere. From there they cannot be reached without repeating other names.
+	// A restored directory lists the dots first, and ext4 nearly always does. From elsewhere they cannot be reached without repeating other names.
 	dotsStay := len(all) >= 2 && all[0].name == "." && all[1].name == ".."
 	present := map[string]bool{}
 	for _, e := range all {

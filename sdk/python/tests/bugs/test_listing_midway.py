@@ -5,8 +5,8 @@ import pytest
 from .rig import begin, expect, finish
 
 PROGRAM = """
-entry = ctypes.create_string_buffer(24)
-def read(fd): return entry.raw[19:].split(b"\\0")[0].decode() if libc.syscall(217, fd, entry, 24) > 0 else ""
+entry = ctypes.create_string_buffer(32)
+def read(fd): return entry.raw[19:].split(b"\\0")[0].decode() if libc.syscall(217, fd, entry, 32) > 0 else ""
 listings = []
 for name in os.listdir("/d"):
     names = [".", "..", *os.listdir("/d/" + name)]
@@ -21,12 +21,17 @@ for fd, names, got in listings:
 
 
 @pytest.mark.parametrize(
-    "inherited", [pytest.param(False, marks=[pytest.mark.known, pytest.mark.bug("OV-7", "after a fork")]), True]
+    ("inherited", "name"),
+    [
+        (False, "f"),
+        (True, "f"),
+        pytest.param(False, "f1979353", marks=[pytest.mark.known, pytest.mark.bug("OV-7", "after a fork")]),
+    ],
 )
-def test_a_listing_gives_each_entry_once_wherever_a_fork_falls(yard, inherited):
+def test_a_listing_gives_each_entry_once_wherever_a_fork_falls(yard, inherited, name):
     """OV-7."""
     box = yard.create("base", memory_mb=256)
-    box.exec("mkdir -p /d/{empty,one,many,mixed}; touch /d/one/f /d/{many,mixed}/{a..k}")
+    box.exec("mkdir -p /d/{empty,one,many,mixed}; touch /d/{many,mixed}/{a..k} /d/one/" + name)
     if inherited:
         box.pause()
     box.exec("touch /d/mixed/{l..p}")
