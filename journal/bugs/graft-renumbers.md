@@ -1,6 +1,6 @@
 # A graft renumbers files that the rollout never touched
 
-**Status.** Fixed, but for half of BA-5.
+**Status.** Fixed, but for a part of BA-5 that has no right answer.
 
 **Ids.** FS-3, US-3 and BA-5.
 
@@ -19,7 +19,9 @@ So a graft from the same path now renumbers only the files that clash (`snapshot
 
 **Attempts to break it.** The independent check of e42f815f found two more ways (BA-5).
 - A mount or a second path beside it took the numbers of the rollout's new files. Those of the first such source are now reserved before any graft is made: `test_several_grafts_keep_a_rollouts_numbers`.
-- **Open:** a file with a hard link outside the graft is renumbered if the rollout has changed it or its names, as the task's version outside keeps the number. The cure would be to renumber the names outside, which have to be found first. It was not tried.
-  `test_a_file_keeps_its_number_when_its_name_outside_has_gone` is expected to fail.
+- A file with a hard link outside the graft was renumbered if the rollout had only changed its names outside, which moves its count and its ctime. Such a file now stays the task's, with both, and so stays one with those names:
+  `test_a_file_stays_as_it_was_when_only_its_names_outside_change`, whose three forms failed without that.
+- **Open:** it is still renumbered if the rollout has changed the file itself, or given it more names inside. The graft then holds two different files that each had that number, so one must lose it.
+  Renumbering the one outside would do to an untouched file what FS-3 did. `test_a_changed_file_with_a_name_outside_keeps_its_number` is expected to fail.
 
 It timed grafts of 40,000 new directories at 1.5 s, against 0.08 before (one run, on a busy machine).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/store/chunk"
 )
@@ -22,6 +23,9 @@ type clashes struct {
 type linkedFile struct {
 	gone, come uint32 // names
 	was, is    chunk.Hash
+	// These are the old version's. A change to its names elsewhere moves them, and is no part of the graft.
+	nlink uint32
+	ctime time.Time
 }
 
 func (c *clashes) note(_ string, before, after *Entry) error {
@@ -29,13 +33,15 @@ func (c *clashes) note(_ string, before, after *Entry) error {
 		file := c.linked[before.Ino]
 		if before.hasOtherNames() {
 			file.gone, file.was = file.gone+1, before.inodeHash()
+			file.nlink, file.ctime = before.Nlink, before.Ctime
 			c.linked[before.Ino] = file
 		}
 		if !before.hasOtherNames() || file.gone >= before.Nlink {
 			c.freed.SetBit(&c.freed, int(before.Ino), 1)
 		}
 	}
-	if after != nil && after.hasOtherNames() && after.Ino <= c.taken {
+	hadOtherNames := before != nil && after != nil && before.Ino == after.Ino && before.hasOtherNames()
+	if after != nil && (after.hasOtherNames() || hadOtherNames) && after.Ino <= c.taken {
 		file := c.linked[after.Ino]
 		file.come, file.is = file.come+1, after.inodeHash()
 		c.linked[after.Ino] = file
@@ -43,20 +49,24 @@ func (c *clashes) note(_ string, before, after *Entry) error {
 	return nil
 }
 
-func (c *clashes) has(ino uint64) bool {
-	if ino == 0 || ino > c.taken || c.freed.Bit(int(ino)) == 1 {
-		return false
+// settle adds by to e's number if that clashes. A file that is still one with its names elsewhere is made to agree with them.
+func (c *clashes) settle(e *Entry, by uint64) {
+	if e.Ino == 0 || e.Ino > c.taken || c.freed.Bit(int(e.Ino)) == 1 {
+		return
 	}
-	file, linked := c.linked[ino]
-	return !linked || file.was != file.is || file.come > file.gone
+	if file, linked := c.linked[e.Ino]; linked && file.was == file.is && file.come <= file.gone {
+		e.Nlink, e.Ctime = file.nlink, file.ctime
+	} else {
+		e.Ino += by
+	}
 }
 
 func (e *Entry) hasOtherNames() bool { return e.Nlink > 1 && !e.isDir() }
 
-// inodeHash is the same for all names of a file.
+// inodeHash is the same for all names of a file, however many it has had.
 func (e Entry) inodeHash() chunk.Hash {
 	var all encoder
-	e.Name, e.Rank = "", 0
+	e.Name, e.Rank, e.Nlink, e.Ctime = "", 0, 0, e.Mtime
 	all.entry(&e)
 	return chunk.Sum(append(all.body, e.Data.root.Hash[:]...))
 }
@@ -82,9 +92,7 @@ func (g *graft) renumber(ctx context.Context, c *clashes, by uint64, old *Entry,
 	if old != nil && old.Equal(e) {
 		return e, nil
 	}
-	if c.has(e.Ino) {
-		e.Ino += by
-	}
+	c.settle(&e, by)
 	if e.Dir.IsEmpty() || e.Dir.Hash() == old.contents().Hash() {
 		return e, nil
 	}

@@ -201,12 +201,22 @@ async def test_several_grafts_keep_a_rollouts_numbers(task):
     assert await sh(grader, f"{numbers}; {CLASHES}") == await sh(rollout, numbers)
 
 
-@pytest.mark.known
-@pytest.mark.bug("BA-5", "it has another number")
-async def test_a_file_keeps_its_number_when_its_name_outside_has_gone(box, task):
+@pytest.mark.parametrize("script", ["rm /outside", "ln /outside /another", "echo new >/new; mv /new /outside"])
+async def test_a_file_stays_as_it_was_when_only_its_names_outside_change(box, task, script):
+    """BA-5."""
     await sh(box, "ln /repo/b /outside")
     task = await box.snapshot()
-    (grader,) = await task.fork(files={"/repo": await after(task, "rm /outside")})
+    (grader,), (untouched,) = await task.fork(files={"/repo": await after(task, script)}), await task.fork()
+    look = "stat -c '%i %h %z' /repo/b /outside; echo more >>/repo/b; cat /outside"
+    assert await sh(grader, look) == await sh(untouched, look)
+
+
+@pytest.mark.known
+@pytest.mark.bug("BA-5", "it has another number")
+async def test_a_changed_file_with_a_name_outside_keeps_its_number(box, task):
+    await sh(box, "ln /repo/b /outside")
+    task = await box.snapshot()
+    (grader,) = await task.fork(files={"/repo": await after(task, "echo more >>/repo/b")})
     assert await sh(grader, NUMBERS) == await sh(box, NUMBERS), "it has another number"
 
 
