@@ -135,22 +135,34 @@ func (c *capture) busySessions() (sessions []uint32) {
 	return sessions
 }
 
+// toleratedShortening is as stall.Tolerated. A pause cannot take more from a wait than that has left.
+const toleratedShortening = time.Second
+
 // wallDeadlines is for Pending.WallDeadlines.
 func (c *capture) wallDeadlines() map[uint32]int64 {
 	byPID := map[int32]*state.Process{}
 	deadlines := map[uint32]int64{}
-	askers := c.state.Files.Askers() // to them a pause is a slow answer, and package service reports it if they give up
-	note := func(pid int32, deadline int64) {
-		for p := byPID[pid]; p != nil && deadline != 0 && !askers[pid]; p = byPID[p.Parent] {
+	count := func(pid int32, deadline int64) {
+		for p := byPID[pid]; p != nil && deadline != 0; p = byPID[p.Parent] {
 			if first, ok := deadlines[uint32(p.Session)]; !ok || deadline < first {
 				deadlines[uint32(p.Session)] = deadline
 			}
 		}
 	}
+	// To these a pause is a slow answer, and package service reports it if they give up. Their runtimes always have some
+	// timer or helper that waits on the wall clock. So only a long sleep of the main thread counts, which is the program's own.
+	askers, distant := c.state.Files.Askers(), time.Now().Add(toleratedShortening).UnixNano()
+	note := func(pid int32, deadline int64) {
+		if !askers[pid] {
+			count(pid, deadline)
+		}
+	}
 	for i, p := range c.state.Processes { // parents first, and as c.processes has them
 		byPID[p.Pid] = p
 		for _, t := range c.processes[i].threads {
-			note(p.Pid, t.sleep.wallDeadline(t.TID))
+			if deadline := t.sleep.wallDeadline(t.TID); !askers[p.Pid] || t.TID == c.processes[i].pid && deadline > distant {
+				count(p.Pid, deadline)
+			}
 		}
 		for _, timer := range p.Timers {
 			if timer.Wall {

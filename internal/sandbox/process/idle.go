@@ -180,7 +180,7 @@ func (c *capture) nextTimer() time.Duration {
 	}
 	for _, file := range c.state.Files.GetFiles() {
 		if timer := file.GetTimerfd(); timer.GetDeadlineNs() != 0 {
-			next = min(next, c.clocks.until(timer.Clock, timer.DeadlineNs))
+			next = min(next, c.clocks.until(timer.DeadlineClock(), timer.DeadlineNs))
 		}
 	}
 	return max(next, 0)

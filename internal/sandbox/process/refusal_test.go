@@ -149,6 +149,8 @@ func TestIdle(t *testing.T) {
 		`threading.Thread(target=threading.Event().wait, args=[500]).start()`:             soon,
 		`import select; threading.Thread(target=select.epoll().poll, args=[500]).start()`: soon,
 		`threading.Thread(target=libc.poll, args=[0, 0, 500000]).start()`:                 soon,
+		// CI-21: a relative timer of the wall clock.
+		`import struct; libc.timerfd_settime(libc.timerfd_create(0, 0), 0, struct.pack("4q", 0, 0, 500, 0), None)`: soon,
 	} {
 		b := w.startPython(setUp)
 		for range 2 { // the second time, its calls are ones that we restarted

@@ -48,3 +48,34 @@ os.read(fd, 8)
     box.resume()
     model.next().rest.put(b"answer")
     expect("after a pause", verdict(command.wait), "excused")
+
+
+@pytest.mark.parametrize(
+    ("waiter", "seconds", "want"), [("main", 20, "excused"), ("helper", 4, "answered"), ("main", 0.5, "answered")]
+)
+def test_a_main_threads_wall_clock_wait_for_a_request_is_not_scored(yard, model, waiter, seconds, want):
+    """RE-7. A runtime's helpers and a loop of short waits are as in test_the_wall_clocks_leap_is_a_slow_answer."""
+    program = """
+import multiprocessing, sys, threading, time, urllib.request
+def ask():
+    # That is a futex's wait, shared and on the wall clock.
+    while " 0x109 " not in open(f"/proc/self/task/{waiter.native_id}/syscall").read(): time.sleep(0.01)
+    urllib.request.urlopen("http://model").read()
+    print("answered", end="")
+    answered.set()
+def wait():
+    while not answered.wait(float(sys.argv[2])): pass
+answered = multiprocessing.Event()
+if sys.argv[1] == "helper":
+    waiter = threading.Thread(target=wait); waiter.start(); ask()
+else:
+    waiter = threading.main_thread(); threading.Thread(target=ask).start(); wait()
+"""
+    box = yard.create(services={"model": OLD})
+    command = box.start(["python3", "-c", program, waiter, str(seconds)])
+    model.next()
+    box.pause()
+    time.sleep(max(seconds, 2))
+    box.resume()
+    model.next().rest.put(b"answer")
+    expect("after a pause", verdict(command.wait), want)

@@ -121,15 +121,18 @@ func (d *description) fields() (tracee.Fields, error) {
 	return tracee.ReadFields(d.pid, fmt.Sprintf("fdinfo/%d", d.fd))
 }
 
+// DeadlineClock returns the clock that DeadlineNs is on.
+func (t *Timerfd) DeadlineClock() int32 {
+	if t.Clock == unix.CLOCK_BOOTTIME || t.onWallClock() {
+		return t.Clock
+	}
+	return unix.CLOCK_MONOTONIC
+}
+
 // clock returns a function that reads the timer's clock as the children of init see it.
 func (t *Timerfd) clock(initPID int) (func() int64, error) {
-	clock, name := int32(unix.CLOCK_MONOTONIC), "monotonic"
-	switch {
-	case t.Clock == unix.CLOCK_BOOTTIME:
-		clock, name = t.Clock, "boottime"
-	case t.onWallClock():
-		clock, name = unix.CLOCK_REALTIME, ""
-	}
+	clock := t.DeadlineClock()
+	name := map[int32]string{unix.CLOCK_MONOTONIC: "monotonic", unix.CLOCK_BOOTTIME: "boottime"}[clock]
 	var offset unix.Timespec
 	if name != "" {
 		offsets, err := tracee.ReadFile(initPID, "timens_offsets")
