@@ -9,9 +9,11 @@
 **Fix.** The meter already finds the threads that have fallen asleep. Those in a call with a timeout are now observed then. A thaw uses that observation if the call is the same,
 and the freeze is all that the thread has blocked for since.
 
-**What was rejected.** Observing just before a freeze would delay it, and the warden's fence does not pass through the daemon. Leaving programs the kernel's `EINTR` would weaken a promise.
+**What was rejected.** Observing just before a freeze would delay it, and the warden's fence does not pass through the daemon. That look took 10 to 35 ms for 201 threads (five runs, on a busy machine), so about a second for a full host, whose memory is running out meanwhile.
+The scheduler's `sleep_start` would need `CONFIG_SCHEDSTATS`, and a rousing overwrites it too. Leaving programs the kernel's `EINTR` would weaken a promise.
 
 **What is left.** A wait that began after the last look still starts afresh. That adds at most about 50 ms while a command runs, and 1 s for a background job, and is not reported.
+Of eight waits of 3 s in a background job, which were frozen 0.1 to 1.3 s after they began, three were late by 0.1, 0.4 and 0.9 s, and the others by under 30 ms.
 If the freeze catches a thread in the microsecond between entering an identical later call and blocking in it, that call gets the earlier one's deadline.
 
 **Cost.** One read of `/proc` for each thread that a look finds newly asleep, and four if it has a timeout.

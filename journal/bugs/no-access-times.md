@@ -6,6 +6,7 @@
 
 **Cause.** The disk is mounted `noatime`.
 
-**Why it stays.** No fix has been tried. `relatime` should cure only files written since the last restore, as overlayfs does not update a lower file's time. A fork would then differ from its parent.
+**What was tried.** With `relatime` on the overlay's mount, a read set the time of a file that the sandbox had written. In a fork the same read of the same file did not, as overlayfs never updates a lower file, under Docker either.
+A pause would then change what a program does, which is worse than one answer everywhere, so it was taken back. lazyfs cannot keep the times: siblings share it, and it does not hear of cached reads.
 
 **Test.** Expected to fail, in `make known`: `test_a_read_sets_the_access_time` in `sdk/python/tests/bugs/test_unlike_a_container.py`.
