@@ -24,7 +24,6 @@ func upCommand() *cobra.Command {
 	var egress egressFlags
 	var rules callerFlags
 	var etcd etcdFlags
-	var newCluster bool
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster on this machine",
@@ -52,7 +51,7 @@ storage; start again with the same DIR to have them back.`,
 				config.HostFlags = append(config.HostFlags, "--cache", cache.String())
 			}
 			config.GatewayFlags = append(rules.args(), etcd.args()...)
-			config.JanitorFlags = append(etcd.args(), "--capacity", capacity.String(), "--new-cluster="+strconv.FormatBool(newCluster))
+			config.JanitorFlags = append(etcd.args(), "--capacity", capacity.String())
 			ctx, stop := outliveTerminal(cmd.Context())
 			defer stop()
 			return local.Up(ctx, config, cmd.OutOrStdout())
@@ -74,7 +73,7 @@ storage; start again with the same DIR to have them back.`,
 	// Off by default: janitorCommand says why.
 	flags.Var(&capacity, "capacity", capacityUsage)
 	// Off by default: janitorCommand says why.
-	flags.BoolVar(&newCluster, "new-cluster", false, newClusterUsage+" (a new DIR implies it)")
+	flags.BoolVar(&config.NewCluster, "new-cluster", false, newClusterUsage+" (a new DIR implies it)")
 	flags.StringVar(&config.Store, "store", "", storeUsage+" (default DIR/store)")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "etcd's URLs (default: an embedded one)")
 	etcd.add(flags)

@@ -116,7 +116,17 @@ func (g *Gateway) Healthy() error {
 	if g.storeHealth() == unreachable {
 		return errors.New("no janitor can reach the store")
 	}
+	if !slices.ContainsFunc(g.liveJanitors(), mayHaveTheStore) {
+		return errors.New("every janitor that reaches a store has the wrong store")
+	}
 	return nil
+}
+
+// mayHaveTheStore goes by a janitor's problems, in which every build has the same words for a wrong store.
+func mayHaveTheStore(janitor ledger.Status) bool {
+	return !janitor.Load.GetStranded() && !slices.ContainsFunc(janitor.Load.GetProblems(), func(problem string) bool {
+		return strings.HasPrefix(problem, ledger.ErrWrongStore.Error())
+	})
 }
 
 // serveHealth asks for no key, so it counts hosts and does not name them.

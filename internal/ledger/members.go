@@ -196,7 +196,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	txn := kv.Txn{
 		If:   inc.remembered(),
 		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey)},
-		Else: []kv.Op{kv.Get(key).Keys(), kv.Get(clusterKey).Keys()},
+		Else: inc.whyForgotten(),
 	}
 	txn.Then = append(txn.Then, deletions...)
 	res, err := l.retryWithin(ctx, txn, timeout)
@@ -204,7 +204,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		return err
 	}
 	if !res.Succeeded {
-		return l.forgotten(ctx, inc, res.Replies[0].One(), res.Replies[1].One())
+		return l.forgotten(ctx, inc, res.Replies)
 	}
 	l.noteLevel(res.Replies[2].One())
 	l.noteStoredMark(res.Replies[3].One())
@@ -226,9 +226,15 @@ func (inc *Incarnation) remembered() []kv.Cmp {
 	return guards
 }
 
-// forgotten is the error when remembered does not hold. If inc still has its beat, etcd was restored.
-func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, beat, cluster kv.Pair) (err error) {
-	if cluster.Rev == 0 { // an empty member behind a load balancer
+func (inc *Incarnation) whyForgotten() []kv.Op {
+	return []kv.Op{kv.Get(beatPrefix + string(inc.ID)).Keys(), kv.Get(clusterKey), kv.Get(provisionalKey)}
+}
+
+// forgotten is the error when remembered does not hold, given the replies to whyForgotten. If inc still has its beat, etcd was restored.
+func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, why []kv.Reply) (err error) {
+	beat, cluster := why[0].One(), why[1].One()
+	// A member may be empty for a while, and any role that starts on it leaves a provisional cluster there.
+	if id, _ := decodeCluster(cluster); cluster.Rev == 0 || id != l.cluster && why[2].One().Rev != 0 {
 		return fmt.Errorf("%w: the member that has answered holds no cluster", ErrUnavailable)
 	}
 	if beat.Rev != 0 {

@@ -67,7 +67,7 @@ func (l *Ledger) RaiseWitness(ctx context.Context, inc *Incarnation) (w Witness,
 	}
 	w, ok := inc.noteRaise(res)
 	if !ok {
-		return w, 0, l.forgotten(ctx, inc, res.Replies[0].Nested.Replies[0].One(), res.Replies[0].Nested.Replies[1].One())
+		return w, 0, l.forgotten(ctx, inc, res.Replies[0].Nested.Replies)
 	}
 	return w, res.Rev, nil
 }
@@ -90,7 +90,7 @@ func (inc *Incarnation) raise() []kv.Op {
 		kv.Nest(kv.Txn{
 			If:   append(inc.remembered(), kv.Absent(floorKey)),
 			Then: []kv.Op{kv.Put(witnessKey, nil)},
-			Else: []kv.Op{kv.Get(beatPrefix + string(inc.ID)).Keys(), kv.Get(clusterKey).Keys()},
+			Else: inc.whyForgotten(),
 		}),
 		kv.Get(eraKey), kv.Get(witnessKey),
 	}

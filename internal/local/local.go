@@ -39,6 +39,8 @@ type Config struct {
 	Etcd  []string
 	// Monitor gives each role a loopback port for metrics and profiles, which its log names.
 	Monitor bool
+	// NewCluster lets the janitor found a cluster beside another in the store, as a new Dir does.
+	NewCluster bool
 	// These are added to the roles' own flags.
 	GatewayFlags, HostFlags, JanitorFlags []string
 }
@@ -47,6 +49,9 @@ type Config struct {
 const DefaultListen = "127.0.0.1:7780"
 
 const startTimeout = 2 * time.Minute
+
+// unfoundedFile is in a directory whose cluster has never been up, however often that was tried.
+const unfoundedFile = ".new-cluster"
 
 // Up runs the cluster until ctx ends, and then pauses every sandbox to storage.
 func Up(ctx context.Context, config Config, out io.Writer) error {
@@ -123,11 +128,17 @@ func run(ctx context.Context, config Config, out io.Writer, use func(context.Con
 	defer os.Remove(filepath.Join(dir, "env"))
 
 	keyDir := filepath.Join(dir, "keys")
-	if _, err := os.Stat(filepath.Join(keyDir, wire.APIKeyFile)); errors.Is(err, os.ErrNotExist) { // it is written last
+	_, err = os.Stat(filepath.Join(keyDir, wire.APIKeyFile)) // it is written last
+	isNew := errors.Is(err, os.ErrNotExist)
+	if isNew || config.NewCluster {
+		if err := os.WriteFile(filepath.Join(dir, unfoundedFile), nil, 0o600); err != nil {
+			return err
+		}
+	}
+	if isNew {
 		if err := wire.Generate(keyDir, nil); err != nil {
 			return err
 		}
-		config.JanitorFlags = append(config.JanitorFlags, "--new-cluster")
 	}
 	keys, err := wire.Load(keyDir)
 	if err != nil {
@@ -222,9 +233,11 @@ func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, 
 		}
 		return &role{name: name, env: env, orphan: syscall.SIGTERM, args: append(args, "--keys", keyDir, "--etcd", strings.Join(config.Etcd, ","))}
 	}
+	janitor := newRole("janitor", append([]string{"janitor", "--name", "janitor", "--listen", "127.0.0.1:0"}, config.JanitorFlags...)...)
+	janitor.founds = true
 	services = []*role{
 		newRole("gateway", append([]string{"gateway", "--listen", config.Listen, "--plain-http"}, config.GatewayFlags...)...),
-		newRole("janitor", append([]string{"janitor", "--name", "janitor", "--listen", "127.0.0.1:0"}, config.JanitorFlags...)...),
+		janitor,
 	}
 	for i := range config.Hosts {
 		name := "host" + strconv.Itoa(i)
@@ -249,6 +262,9 @@ func (c cluster) furnish(ctx context.Context, out io.Writer) error {
 	defer cancel()
 	err = awaitRoles(starting, yard, c.hosts)
 	if slow.Stop(); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(filepath.Join(c.dir, unfoundedFile)); err != nil {
 		return err
 	}
 	_, err = client.Call(ctx, yard, yard.Yard.GetImage, &api.GetRequest{Id: image.BaseName})

@@ -20,6 +20,8 @@ type role struct {
 	env  []string
 	// orphan is the signal that it gets if `up` is killed.
 	orphan syscall.Signal
+	// founds gives it --new-cluster for as long as the directory has unfoundedFile.
+	founds bool
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -61,6 +63,9 @@ func (r *role) run(ctx context.Context, dir string) error {
 	defer log.Close()
 	cmd := exec.Command("/proc/self/exe", r.args...)
 	cmd.Args[0] = os.Args[0]
+	if _, err := os.Stat(filepath.Join(dir, unfoundedFile)); err == nil && r.founds {
+		cmd.Args = append(cmd.Args, "--new-cluster")
+	}
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), r.env...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: r.orphan, Setpgid: true}
 	if err := cmd.Start(); err != nil {

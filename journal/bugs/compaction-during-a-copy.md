@@ -12,5 +12,7 @@ Delaying all deletions instead would only narrow the window, and `gc` could no l
 **Cost.** Garbage stays for as long as the copy takes. It needs level 3.
 
 **Limits.** A copy that is made with no hold is as unsafe as before: a store shows nothing of its readers.
+No cure is possible: a copier may read any time after its listing, so only a cluster that never deletes a pack is safe for all. `fsck` on the copy reports what it lacks.
+`TestACopyOfTheStoreWithNoHoldLacksNothing` is expected to fail.
 
 **Test.** `TestACopyOfTheStoreUnderAHoldHasAllThatEtcdsBackupNeeds`. Without the fix it failed only for want of the flag. The check's own script was not kept, and so was not rerun.

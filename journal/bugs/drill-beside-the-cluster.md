@@ -24,6 +24,11 @@ After the first fix, a drill took the bucket as soon as the real janitors or the
 One that starts while etcd takes no writes serves no running sandbox until it does.
 
 **Limits.** None of this helps if nothing shows the drill that it is a restore: etcd has the same id, and there has been no save or collection since the backup.
+If the real cluster is stopped, no cure is possible: its own restart finds the same bytes in etcd and in the store, and must run unasked. `TestADrillFromAFreshBackupCollectsNothing` is expected to fail.
+If it runs, it raises a mark every 30 s, so the backup is younger than that. Two cures for this were worked out, and not built, as a mistake in either declares a restore in a healthy cluster:
+- A janitor that finds no earlier member renewing could first claim the store. That adds 5 s to each start after a crash, and a janitor whose etcd is silent cannot tell a drill's claim from its own successor's.
+- etcd's log begins again at a restore, so a mark could note its index. But a member that lags behind a load balancer shows the same, and copied disks show nothing.
+
 A drill still revokes the real hosts' terms in the store once, so for up to 20 s they could not ride out a loss of etcd.
 
 **Test.** `TestADrillOnTheRealStoreHarmsNothing`, which failed without the fix.

@@ -14,6 +14,7 @@ Capturing anew at each try was refused for room in four runs of five, so the cap
 
 **Cost.** A shutdown, or a `resume(salvaged=True)`, can wait that long for a store that is full or away.
 
-**Limit.** Between a fence and the host's return, `resume(salvaged=True)` is `Invalid`, though a later one succeeds.
+**Limit.** Between a fence and the host's return, `resume(salvaged=True)` is `Invalid`, though a later one succeeds. Its message says so.
+`Unavailable` would keep callers waiting for ten minutes whenever the host has died for good, and the record does not name the host.
 
 **Test.** `TestASalvageOutlastsACrashAndAShutdown`.

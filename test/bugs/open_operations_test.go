@@ -7,9 +7,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -217,5 +220,52 @@ func TestARoleThatStartedBesideAnEmptyMemberFindsTheOthers(t *testing.T) {
 	defer cancel()
 	if err := records.AwaitFounded(ctx); !errors.Is(err, ledger.ErrWrongCluster) {
 		t.Errorf("it stays with the empty member: %v", err)
+	}
+}
+
+// OW-6. A role has started on the empty etcd, and so has left a cluster there that nobody has founded.
+func TestAnEtcdThatIsEmptyForAMomentEndsNoHost(t *testing.T) {
+	s, other, ctx := newSite(t), newSite(t), t.Context()
+	var current atomic.Pointer[embedded.Server]
+	current.Store(s.etcd)
+	records := must(ledger.Open(ctx, ledger.Config{Endpoints: []string{distantEtcd(t, &current)}}))(t)
+	defer records.Close()
+	host := must(records.Register(ctx, ledger.Member{Name: "host", Role: ledger.Host}))(t)
+	current.Store(other.etcd)
+	s.shutDown()
+	_, _, raising := records.RaiseWitness(ctx, host)
+	if err := errors.Join(raising, records.Renew(ctx, host, nil)); err == nil || errors.Is(err, ledger.ErrDead) {
+		t.Errorf("beside an empty etcd: %v", err)
+	}
+	other.startJanitor("store")
+	must(other.run("gc"))(t)
+	if err := records.Renew(ctx, host, nil); !errors.Is(err, ledger.ErrDead) {
+		t.Errorf("once another cluster has been founded: %v", err)
+	}
+}
+
+// OW-7.
+func TestAGatewayIsUnhealthyWhileEveryJanitorHasTheWrongStore(t *testing.T) {
+	s := newSite(t)
+	s.startOn(s.path("store"), s.path("store"))
+	awaitHealth(t, s.url, http.StatusOK, "")
+	s.end("janitor", syscall.SIGTERM)
+	s.startJanitor("typo")
+	awaitHealth(t, s.url, http.StatusServiceUnavailable, "wrong store")
+}
+
+// OW-5. The janitor's restart would found a second cluster in an etcd that has lost its data.
+func TestUpLetsOnlyItsFirstJanitorFoundACluster(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB", "--new-cluster")
+	first := c.PID("janitor")
+	check(t, syscall.Kill(first, syscall.SIGKILL))
+	var args []byte
+	eventually(t, "it is started again", func() bool {
+		pid, _ := os.ReadFile(filepath.Join(c.Dir, "janitor.pid"))
+		args, _ = os.ReadFile("/proc/" + strings.TrimSpace(string(pid)) + "/cmdline")
+		return strings.TrimSpace(string(pid)) != strconv.Itoa(first) && strings.Contains(string(args), "\x00janitor\x00")
+	})
+	if strings.Contains(string(args), "--new-cluster") {
+		t.Errorf("it has %q", args)
 	}
 }

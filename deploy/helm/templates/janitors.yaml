@@ -5,7 +5,7 @@ kind: Deployment
 metadata: {{- include "forkyard.metadata" $janitor | nindent 2 }}
 spec:
   replicas: {{ int .Values.janitors.replicas }}
-  # One with a wrong flag, key or bucket has exited by then.
+  # One with a wrong flag or key has exited by then. One with a wrong bucket has not, and shows in `forkyard status`.
   minReadySeconds: 5
   selector:
     matchLabels: {{- include "forkyard.labels" $janitor | nindent 6 }}
