@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,9 @@ type Conn struct {
 	received   chan *api.DialResponse
 	receiveErr error
 	writing    atomic.Int32
+	// sending is held for a Write, and for the mark of the data's end, which ending says is due.
+	sending sync.Mutex
+	ending  atomic.Bool
 
 	unread []byte
 	// ended says that the program sends no more.
@@ -55,7 +59,7 @@ func (s *Sandbox) dial(ctx context.Context, port uint16) (*Conn, error) {
 	conn := &Conn{stream: stream, life: life, cancel: cancel, addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}}
 	conn.closed, conn.close = context.WithCancel(life)
 	conn.received = make(chan *api.DialResponse)
-	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port), HalfClose: true}) // if it fails, Receive says why
+	_ = stream.Send(&api.DialRequest{Target: s.Target(), Port: uint32(port), HalfClose: true, MarksEnd: true}) // if it fails, Receive says why
 	if _, err := stream.Receive(); err != nil {
 		s.noteLoss(err)
 		conn.Abort()
@@ -119,6 +123,11 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) Write(p []byte) (n int, err error) {
 	c.writing.Add(1)
 	defer c.writing.Add(-1)
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	if c.ending.Load() {
+		return 0, net.ErrClosed
+	}
 	for n < len(p) {
 		piece := p[n:min(n+writeSize, len(p))]
 		if err := c.stream.Send(&api.DialRequest{Data: piece}); err != nil {
@@ -130,7 +139,17 @@ func (c *Conn) Write(p []byte) (n int, err error) {
 }
 
 // CloseWrite tells the other end that nothing more will be written.
-func (c *Conn) CloseWrite() error { return c.stream.CloseRequest() }
+func (c *Conn) CloseWrite() error {
+	if !c.ending.Swap(true) {
+		go func() { // the mark waits behind what the program has not read
+			c.sending.Lock()
+			defer c.sending.Unlock()
+			_ = c.stream.Send(&api.DialRequest{End: true}) // if these fail, Read and Wait say why
+			_ = c.stream.CloseRequest()
+		}()
+	}
+	return nil
+}
 
 // Wait is for after Read has returned io.EOF, when the program may still be reading. It returns once all that was
 // written before CloseWrite has been passed on, or nothing more can be.

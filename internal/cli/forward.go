@@ -45,7 +45,7 @@ func forwardCommand() *cobra.Command {
 				return err
 			}
 			go func() {
-				if err := relay(ctx, conn, box, uint16(port)); err != nil && ctx.Err() == nil {
+				if err := relay(ctx, conn.(*net.TCPConn), box, uint16(port)); err != nil && ctx.Err() == nil {
 					s.remark("%v", err)
 				}
 			}()
@@ -53,8 +53,9 @@ func forwardCommand() *cobra.Command {
 	})
 }
 
-func relay(ctx context.Context, outer net.Conn, box *client.Sandbox, port uint16) error {
+func relay(ctx context.Context, outer *net.TCPConn, box *client.Sandbox, port uint16) error {
 	defer outer.Close()
+	_ = outer.SetLinger(0) // only a reset tells half of an answer from a whole one
 	inner, err := box.Dial(ctx, port)
 	if err != nil {
 		return err
@@ -67,9 +68,9 @@ func relay(ctx context.Context, outer net.Conn, box *client.Sandbox, port uint16
 		_ = inner.CloseWrite()
 	}()
 	if _, err = io.Copy(outer, inner); err != nil {
-		_ = outer.(*net.TCPConn).SetLinger(0) // only a reset tells half of an answer from a whole one
 		return err
 	}
-	_ = outer.(*net.TCPConn).CloseWrite() // if the client has gone, the other direction notices
+	_ = outer.SetLinger(-1)
+	_ = outer.CloseWrite() // if the client has gone, the other direction notices
 	return inner.Wait()
 }

@@ -22,7 +22,7 @@ func imageCommand() *cobra.Command {
 		Use: "import SOURCE [NAME]", Short: "Import an image from a registry, a tar or a directory",
 		Long: "Import an image, with its ENV, USER and WORKDIR, and print its name. The source is a registry's reference\n" +
 			"(read with the credentials of `docker login`), an OCI or docker tar, a tar or directory of a root file system,\n" +
-			"\"-\" for a root file system's tar on stdin, or \"base\" to build the base image from Debian's packages.",
+			"\"-\" for such a tar on stdin, or \"base\" to build the base image from Debian's packages.",
 		Example: "  forkyard image import python:3.12\n  forkyard image import ./task.tar task",
 		Args:    cobra.RangeArgs(1, 2),
 	}
@@ -104,7 +104,7 @@ func importImage(ctx context.Context, s *session, registries image.Registries, a
 func openImage(ctx context.Context, s *session, registries image.Registries, source string) (tar io.ReadCloser, spec *api.Spec, err error) {
 	switch source {
 	case "-":
-		return io.NopCloser(s.in), nil, nil
+		return image.OpenStream(s.in, builder.StoredChains(ctx, s.Client))
 	case image.BaseName:
 		if source, spec, err = image.Base(ctx); err == nil {
 			tar, err = os.Open(source)

@@ -68,5 +68,9 @@ func (g *Gateway) withE2B(mux *http.ServeMux) http.Handler {
 	})
 }
 
-// Stop comes before the end of the context that New was given. It tells E2B's clients why their commands' streams end.
-func (g *Gateway) Stop() { g.e2b.Stop() }
+// Stop comes before the end of the context that New was given. It tells E2B's clients why their commands' streams end,
+// and lets hosts see that it is we who cut the connections to sandboxes' ports.
+func (g *Gateway) Stop() {
+	g.e2b.Stop()
+	g.dialer.HangUp()
+}

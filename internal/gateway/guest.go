@@ -207,10 +207,13 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 					defer func() { _ = host.CloseRequest() }()
 					for {
 						req, err := client.Receive()
-						if err != nil && !errors.Is(err, io.EOF) {
-							hangUp() // first, or the host would take this for the end of the data
+						if err == nil {
+							err = host.Send(req)
 						}
-						if err != nil || host.Send(req) != nil {
+						if err != nil && !errors.Is(err, io.EOF) {
+							hangUp() // first, or the host would take this for the end of an older client's data
+						}
+						if err != nil {
 							return
 						}
 					}

@@ -27,7 +27,7 @@ func (g *Gateway) checkDigests(ctx context.Context, digests map[string]string) e
 }
 
 // checkNotUndone is for a snapshot that an earlier call with target's key has taken. It fails if the sandbox has since gone
-// back to before that, and the caller knows of that. Where a snapshot in between is deleted, nothing tells.
+// back to before that, and the caller knows of that. Where a snapshot in between is deleted, it fails if that may be so.
 func (g *Gateway) checkNotUndone(ctx context.Context, target *api.Target, taken *api.Snapshot) error {
 	record, err := g.ledger.GetSandbox(ctx, target.Sandbox)
 	if err == nil && (record.Destroyed || record.Generation == 1 || target.Generation != 0 && target.Generation != record.Generation) {
@@ -47,8 +47,11 @@ func (g *Gateway) checkNotUndone(ctx context.Context, target *api.Target, taken 
 			line = snap.Parent
 		}
 	}
-	if errors.Is(err, ledger.ErrNotFound) {
-		return nil
+	if !errors.Is(err, ledger.ErrNotFound) {
+		return err
 	}
-	return err
+	if record != nil && record.MayHaveUndone(taken.Created.AsTime()) {
+		return api.Errorf(api.AlreadyExists, "this key has taken the snapshot %s, of a state that a rollback may have undone since; use a new key", taken.Id)
+	}
+	return nil
 }

@@ -89,7 +89,9 @@ func gatewayIsGone(ctx context.Context) (gone bool) {
 func passToPort(conn net.Conn, first *api.DialRequest, stream *dialStream, passed chan<- struct{}) {
 	defer close(passed)
 	var err error
+	whole := !first.MarksEnd
 	for req := first; err == nil; req, err = stream.Receive() {
+		whole = whole || req.End
 		if _, err := conn.Write(req.Data); err != nil {
 			return
 		}
@@ -98,7 +100,7 @@ func passToPort(conn net.Conn, first *api.DialRequest, stream *dialStream, passe
 		default:
 		}
 	}
-	if half, ok := conn.(interface{ CloseWrite() error }); ok && errors.Is(err, io.EOF) {
+	if half, ok := conn.(interface{ CloseWrite() error }); ok && whole && errors.Is(err, io.EOF) {
 		_ = half.CloseWrite() // the other direction reports any failure
 	} else {
 		_ = conn.Close()

@@ -148,7 +148,7 @@ func (s *Sandbox) fields() *recordpb.Sandbox {
 		Failed: s.Failed, Destroyed: s.Destroyed, Displaced: s.Displaced, Saved: s.Saved, LastKey: s.LastKey,
 		PauseKey: s.PauseKey, ResumeKey: s.ResumeKey, OnHold: s.OnHold, IdleKeys: s.earlierKeys, Starting: s.Starting, OpenFileBytes: s.OpenFileBytes,
 		FromBackup: s.FromBackup, Lapsed: s.lapsed, RunsOnRoot: slices.Equal(s.Running, s.Root.Packs),
-		AskedAt: encodeTime(s.AskedAt), OwnLabels: s.ownLabels,
+		AskedAt: encodeTime(s.AskedAt), OwnLabels: s.ownLabels, UndoneAfter: encodeTime(s.undoneAfter), UndoneUntil: encodeTime(s.undoneUntil),
 	}
 	if !m.RunsOnRoot {
 		m.Running = encodePacks(s.Running)
@@ -186,7 +186,7 @@ func sandboxOf(p kv.Pair, m *recordpb.Sandbox, root snapshot.Root) (*Sandbox, er
 		Parent: m.Parent, Line: m.Line, Incarnation: IncarnationID(m.Incarnation), Epoch: m.Epoch, Generation: m.Generation,
 		Failed: m.Failed, Destroyed: m.Destroyed, Displaced: m.Displaced, Saved: m.Saved, LastKey: m.LastKey, Running: running,
 		FromBackup: m.FromBackup, lapsed: m.Lapsed, PauseKey: m.PauseKey, ResumeKey: m.ResumeKey, OnHold: m.OnHold, earlierKeys: m.IdleKeys, bytes: int64(len(p.Value)), Starting: m.Starting, OpenFileBytes: m.OpenFileBytes,
-		AskedAt: decodeTime(m.AskedAt), ownLabels: m.OwnLabels,
+		AskedAt: decodeTime(m.AskedAt), ownLabels: m.OwnLabels, undoneAfter: decodeTime(m.UndoneAfter), undoneUntil: decodeTime(m.UndoneUntil),
 	}, nil
 }
 

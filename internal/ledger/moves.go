@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
@@ -42,6 +44,23 @@ func (s *Sandbox) Pause(key string, displaced, onHold bool) {
 
 // Lose records that its host has ended it.
 func (s *Sandbox) Lose(why *api.Failure) { s.Failed, s.Running = why, nil }
+
+// NoteUndone goes with a Rollback, from level 3 on.
+func (s *Sandbox) NoteUndone(to *Snapshot) {
+	after := to.Created
+	if to.Sandbox != s.ID { // it may descend from any of its own, or from none
+		after = time.Time{}
+	}
+	if s.undoneUntil.IsZero() || after.Before(s.undoneAfter) {
+		s.undoneAfter = after
+	}
+	s.undoneUntil = time.Now()
+}
+
+// MayHaveUndone reports whether a rollback may have undone a snapshot that it took then.
+func (s *Sandbox) MayHaveUndone(taken time.Time) bool {
+	return taken.After(s.undoneAfter) && taken.Before(s.undoneUntil)
+}
 
 // Rollback returns it to a snapshot, which must be among the commit's holders.
 func (s *Sandbox) Rollback(to *Snapshot, key string) {

@@ -44,6 +44,8 @@ type Sandbox struct {
 	// Parent is the snapshot that it was forked from, and Line the one that it
 	// last took, was forked from or was rolled back to.
 	Parent, Line string
+	// Every snapshot of its own that a rollback has undone was taken between these.
+	undoneAfter, undoneUntil time.Time
 
 	Incarnation IncarnationID
 	// Epoch rises whenever an incarnation claims the sandbox, and Generation

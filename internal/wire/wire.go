@@ -110,6 +110,7 @@ type Dialer struct {
 	scheme  string
 	keys    *Keys
 	routes  sync.Map // address -> *mux.Route
+	sockets *sockets
 }
 
 // NewDialer returns a Dialer that authenticates with keys.
@@ -120,8 +121,9 @@ func NewDialer(keys *Keys) *Dialer { return newDialer(keys, 0) }
 func NewPeerDialer(keys *Keys) *Dialer { return newDialer(keys, peerIdle) }
 
 func newDialer(keys *Keys, idle time.Duration) *Dialer {
+	sockets := &sockets{open: map[net.Conn]bool{}}
 	transport := &http.Transport{
-		DialContext:         failingFast((&net.Dialer{Timeout: dialTimeout}).DialContext),
+		DialContext:         sockets.keeping(failingFast((&net.Dialer{Timeout: dialTimeout}).DialContext)),
 		TLSClientConfig:     keys.Mutual(),
 		TLSHandshakeTimeout: pingTimeout,
 		Protocols:           new(http.Protocols),
@@ -131,7 +133,7 @@ func newDialer(keys *Keys, idle time.Duration) *Dialer {
 		MaxConnsPerHost: 2,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}
-	d := &Dialer{HTTP: &http.Client{Transport: transport}, inTurns: &http.Client{Transport: &inTurns{Transport: transport}}, scheme: "https://", keys: keys}
+	d := &Dialer{HTTP: &http.Client{Transport: transport}, inTurns: &http.Client{Transport: &inTurns{Transport: transport}}, scheme: "https://", keys: keys, sockets: sockets}
 	if keys == nil {
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		d.scheme = "http://"

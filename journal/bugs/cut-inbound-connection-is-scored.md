@@ -1,13 +1,16 @@
 # A forwarded connection that we cut is scored
 
-**Ids.** SD-19, which is open for a pause, and for a gateway that is stopped in good order. **Found by** the independent check of afa1f0ce.
+**Ids.** SD-19, which is open for a pause. **Found by** the independent check of afa1f0ce.
 
 **How it showed.** A command read from a forwarded connection, and its gateway was killed. It ended with the plain exit code 1.
 
 **Cause.** The host closed the connection and noted no harm. Only outbound connections are counted.
 
 **Fix.** If the host's whole connection with the gateway has ended, that is harm, noted before the program sees the reset.
+After `SIGTERM` a gateway sometimes cancelled the stream first, which looked like the client's own reset (1 of 3 runs). It now closes its connections to hosts before it cancels anything.
 
-**Still open.** After `SIGTERM` a gateway sometimes cancels the stream before its connection ends, which looks like the client's own reset (1 of 3 runs). That row of the test is marked. A pause or a park resets inbound connections, and only their clients hear. Counting those would interrupt every pause beside an idle kept-alive connection, on a healthy cluster. That was not built.
+**Cost.** A gateway's restart interrupts a sandbox whose server has kept a connection that its client has closed (EA-7). That looks like a half-close, after which the program's answer would be lost.
+
+**Still open.** A pause or a park resets inbound connections, and only their clients hear. Counting those would interrupt every pause beside an idle kept-alive connection, on a healthy cluster. That was not built.
 
 **Test.** `test_a_connection_that_dies_with_its_gateway_is_not_scored`. `test_a_connection_that_a_pause_has_cut_is_not_scored` is expected to fail, under `make known`.

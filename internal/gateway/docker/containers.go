@@ -254,6 +254,9 @@ func (h *Handler) remove(w http.ResponseWriter, r *http.Request, c *container) e
 			return err
 		} else if now.running() {
 			return conflict("cannot remove container %q: container is running: stop the container before removing or force remove", "/"+c.name())
+		} else if now.printed && c.isBeingRead(r.Context()) {
+			defer h.known.Invalidate(c.ID)
+			return done(w, h.removeLater(r.Context(), c))
 		}
 	}
 	defer h.known.Invalidate(c.ID)

@@ -2,6 +2,7 @@ package docker
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -50,14 +51,36 @@ func (h *Handler) awaitDelivery(ctx context.Context, c *container) error {
 	})
 }
 
-// keepForReader renews the afterlife of a container that has removed itself, until stop is called.
+// isBeingRead reports whether some gateway has yet to be sent output of the main command. docker-py's `run` removes
+// a container before it reads the stream of its log, and takes a cut stream for a whole one.
+func (c *container) isBeingRead(ctx context.Context) (unsent bool) {
+	ctx, cancel := context.WithTimeout(ctx, receiptPatience) // a host that is silent has no more for that reader either
+	defer cancel()
+	_, _ = c.AttachFromNow(ctx, c.mainKey(), client.Output{Stdout: io.Discard, Stderr: io.Discard, Started: func(started *api.Started) {
+		unsent = started.Unsent
+	}})
+	return unsent
+}
+
+// removeLater leaves a sandbox that is no container any more, and has only its afterlife.
+func (h *Handler) removeLater(ctx context.Context, c *container) error {
+	req := &api.UpdateRequest{Target: c.Target(), Ttl: durationpb.New(afterlife), RemoveLabels: []string{labelName, labelSettings}}
+	_, err := client.Call(ctx, h.yard, h.yard.Yard.Update, req)
+	return err
+}
+
+func isRemoved(record *api.Sandbox) bool { return record.GetLabels()[labelSettings] == "" }
+
+// keepForReader renews the afterlife of a container that has been removed, or has removed itself, until stop is called.
 func (h *Handler) keepForReader(c *container) (stop func()) {
 	ctx, stop := context.WithCancel(h.life)
 	go func() {
-		for c.AutoRemove {
-			// After a failure there is time for more tries.
-			if record, _ := c.Get(ctx); record.GetTtl().AsDuration() == afterlife {
-				_, _ = client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: c.Target(), Ttl: durationpb.New(afterlife)})
+		for first := true; ; first = false {
+			if c.AutoRemove || !first {
+				// After a failure there is time for more tries.
+				if record, _ := c.Get(ctx); record.GetTtl().AsDuration() == afterlife && (c.AutoRemove || isRemoved(record)) {
+					_, _ = client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: c.Target(), Ttl: durationpb.New(afterlife)})
+				}
 			}
 			select {
 			case <-ctx.Done():

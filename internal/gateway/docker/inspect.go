@@ -31,6 +31,10 @@ type state struct {
 	failure string
 	// stored says that it counts as running, but goes on only at a call, as after a drain.
 	stored bool
+	// printed says that it has ended, and that its host may have output for a reader.
+	printed bool
+	// removed says that it stays only for a reader.
+	removed bool
 }
 
 func (s state) running() bool { return s.status == running || s.status == paused }
@@ -53,6 +57,7 @@ func (h *Handler) state(ctx context.Context, c *container) (s state, err error) 
 	}
 	s = state{status: running, started: main.Started.AsTime(), oomKilled: main.Exit.GetOomKills() > 0}
 	if main.Exit != nil {
+		s.printed, s.removed = record.State == api.Sandbox_LIVE && main.StdoutSize+main.StderrSize > 0, isRemoved(record)
 		if s.status, s.end = exited, c.loggedEnd(main); s.fault != nil {
 			s.status, s.code = dead, -1
 		}
@@ -76,10 +81,10 @@ func (h *Handler) unstarted(ctx context.Context, c *container) (state, error) {
 	return s, err
 }
 
-// shownState is state, but a container that has removed itself is not found.
+// shownState is state, but a container that has been removed, or has removed itself, is not found.
 func (h *Handler) shownState(ctx context.Context, c *container) (state, error) {
 	s, err := h.state(ctx, c)
-	if err == nil && c.AutoRemove && c.ended.Load() {
+	if err == nil && (c.AutoRemove && c.ended.Load() || s.removed) {
 		err = noContainer(c.name())
 	}
 	return s, err

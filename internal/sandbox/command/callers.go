@@ -239,6 +239,7 @@ func (t *Table) started(c *command, r *reader) *api.ExecEvent {
 	defer t.mu.Unlock()
 	started := &api.Started{Command: c.Info.Command, Pid: c.Info.Pid, StdoutOffset: r.offsets[0], StderrOffset: r.offsets[1], Cut: r.cut}
 	started.Gone = r.offsets[0] < c.outputs[0].kept.Start() || r.offsets[1] < c.outputs[1].kept.Start()
+	started.Unsent = len(c.readers) > 0 && c.unsent(&c.outputs[0])+c.unsent(&c.outputs[1]) > 0
 	if started.Stalled = proto.CloneOf(c.Exit.GetStalled()); c.Exit == nil {
 		started.Stalled = c.stalled()
 	}

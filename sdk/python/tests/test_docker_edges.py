@@ -6,7 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from docker.errors import APIError
+from docker.errors import APIError, NotFound
 from test_docker import cli, container, docker_host, engine  # noqa: F401
 
 from forkyard import Client
@@ -190,3 +190,22 @@ def test_a_limit_that_docker_lacks_is_no_exit_code(engine, container, script, li
         made.wait()
     made.remove()
     assert engine.containers.run("base", ["sh", "-c", script], detach=True, **limit).wait() == {"StatusCode": 1}
+
+
+def test_a_container_that_is_removed_first_gives_its_reader_all(engine):
+    """CW-1. These are the steps of `containers.run(remove=True)`."""
+    name, size = uuid.uuid4().hex, 30_000_000
+    script = f"until [ -e /go ]; do sleep 0.05; done; head -c {size} /dev/zero"
+    made = engine.containers.run("base", ["sh", "-c", script], name=name, detach=True)
+    pieces = made.logs(stream=True, follow=True)
+    made.exec_run(["touch", "/go"], detach=True)
+    assert made.wait()["StatusCode"] == 0
+    made.remove()
+    for gone in made.reload, made.remove, lambda: engine.containers.get(name):
+        with pytest.raises(NotFound):
+            gone()
+    assert made.id not in [one["Id"] for one in engine.api.containers(all=True)]
+    assert sum(map(len, pieces)) == size
+    with Client() as yard:
+        assert yard.sandbox(made.id).info().expires
+        yard.sandbox(made.id).destroy()

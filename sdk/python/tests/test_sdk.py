@@ -231,7 +231,8 @@ while True:
             assert await ask(forward, data) == hashlib.sha256(data).digest() * 100000
             await box.pause()
     async with await box.forward(9) as forward:
-        assert await ask(forward, b"") == b""
+        with pytest.raises(ConnectionResetError):  # CW-3
+            await ask(forward, b"")
         assert isinstance(forward.error, forkyard.NotFound)
 
 

@@ -144,7 +144,10 @@ type Sandbox struct {
 	Lapsed        bool     `protobuf:"varint,65,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	AskedAt       int64    `protobuf:"varint,50,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	// The names of the labels that have been set since its fork.
-	OwnLabels     []string `protobuf:"bytes,150,rep,name=own_labels,json=ownLabels,proto3" json:"own_labels,omitempty"`
+	OwnLabels []string `protobuf:"bytes,150,rep,name=own_labels,json=ownLabels,proto3" json:"own_labels,omitempty"`
+	// From level 3 on.
+	UndoneAfter   int64 `protobuf:"varint,190,opt,name=undone_after,json=undoneAfter,proto3" json:"undone_after,omitempty"`
+	UndoneUntil   int64 `protobuf:"varint,191,opt,name=undone_until,json=undoneUntil,proto3" json:"undone_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +383,20 @@ func (x *Sandbox) GetOwnLabels() []string {
 		return x.OwnLabels
 	}
 	return nil
+}
+
+func (x *Sandbox) GetUndoneAfter() int64 {
+	if x != nil {
+		return x.UndoneAfter
+	}
+	return 0
+}
+
+func (x *Sandbox) GetUndoneUntil() int64 {
+	if x != nil {
+		return x.UndoneUntil
+	}
+	return 0
 }
 
 // Group holds the records of up to 32 siblings. What they have in common is stored once.
@@ -1251,7 +1268,7 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x14\n" +
 	"\x05packs\x18\x05 \x01(\fR\x05packs\x12\x12\n" +
-	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xda\a\n" +
+	"\x04lead\x18\x06 \x01(\rR\x04lead\"\xa2\b\n" +
 	"\aSandbox\x12,\n" +
 	"\x04root\x18\x01 \x01(\v2\x18.forkyard.ledger.v1.RootR\x04root\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12%\n" +
@@ -1288,7 +1305,9 @@ const file_internal_ledger_internal_recordpb_record_proto_rawDesc = "" +
 	"\x06lapsed\x18A \x01(\bR\x06lapsed\x12\x19\n" +
 	"\basked_at\x182 \x01(\x03R\aaskedAt\x12\x1e\n" +
 	"\n" +
-	"own_labels\x18\x96\x01 \x03(\tR\townLabels\x1a9\n" +
+	"own_labels\x18\x96\x01 \x03(\tR\townLabels\x12\"\n" +
+	"\fundone_after\x18\xbe\x01 \x01(\x03R\vundoneAfter\x12\"\n" +
+	"\fundone_until\x18\xbf\x01 \x01(\x03R\vundoneUntil\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\bQ\x10R\"y\n" +

@@ -30,7 +30,7 @@ class AsyncForward:
     _server: asyncio.Server
 
     def __init__(self, sandbox: AsyncSandbox, remote_port: int) -> None:
-        #: Why the latest connection that failed did so. Its client sees only that it was closed.
+        #: Why the latest connection that failed did so. Its client sees only a reset.
         self.error: Exception | None = None
         self._sandbox = sandbox
         self._remote_port = remote_port
@@ -61,6 +61,7 @@ class AsyncForward:
         await asyncio.gather(*self._connections, return_exceptions=True)
 
     def _accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        _reset_at_close(writer, True)
         task = asyncio.create_task(self._relay(reader, writer))
         self._connections.add(task)
         task.add_done_callback(self._connections.discard)
@@ -85,18 +86,24 @@ class AsyncForward:
                             await writer.drain()
                         else:
                             is_whole = True
+                            _reset_at_close(writer, False)
                             writer.write_eof()
                 finally:
                     sending.cancel()
                 if message.type is not aiohttp.WSMsgType.CLOSE and not is_whole:
-                    # Only a reset tells half of an answer from a whole one.
-                    writer.get_extra_info("socket").setsockopt(SOL_SOCKET, SO_LINGER, struct.pack("ii", 1, 0))
                     raise Unavailable("the connection to the sandbox was cut")
+                _reset_at_close(writer, False)
         except (ForkyardError, OSError) as error:
             if isinstance(error, SandboxLost) and generation == box.generation:
                 box._lost_to_ports = generation
             self.error = error
             writer.transport.abort()
+
+
+def _reset_at_close(writer: asyncio.StreamWriter, reset: bool) -> None:
+    """Only a reset tells half of an answer from a whole one."""
+    with contextlib.suppress(OSError):  # its client has gone
+        writer.get_extra_info("socket").setsockopt(SOL_SOCKET, SO_LINGER, struct.pack("ii", reset, 0))
 
 
 async def _send(reader: asyncio.StreamReader, socket: aiohttp.ClientWebSocketResponse) -> None:

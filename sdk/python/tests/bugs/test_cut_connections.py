@@ -41,13 +41,7 @@ def test_a_destroy_resets_a_forwarded_connection(cluster):
     assert not clean, "half an answer ended cleanly"
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        signal.SIGKILL,
-        pytest.param(signal.SIGTERM, marks=pytest.mark.bug("SD-19", "after its gateway's death", sometimes=True)),
-    ],
-)
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM])
 def test_a_connection_that_dies_with_its_gateway_is_not_scored(cluster, how):
     """SD-19."""
     box = cluster.start().create("base")

@@ -90,13 +90,15 @@ def test_a_paused_sandbox_that_was_rolled_back_can_be_forked(yard, box):
     yard.sandbox(child.strip()).destroy()
 
 
-@pytest.mark.known
-@pytest.mark.bug("RD-17", "DID NOT RAISE")
 def test_a_key_gives_no_undone_snapshot_once_the_rollbacks_own_is_deleted(box):
-    """EB-4."""
+    """RD-17, EB-4."""
+    first = box.snapshot(key="first")
     with box.snapshot() as before:
         box.snapshot()
         box.snapshot(key="turn")
         box.rollback(before)
     with pytest.raises(AlreadyExists):
         box.snapshot(key="turn")
+    later = box.snapshot(key="later")
+    box.snapshot().delete()
+    assert (box.snapshot(key="first").id, box.snapshot(key="later").id) == (first.id, later.id)
