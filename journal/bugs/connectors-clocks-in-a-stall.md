@@ -6,8 +6,8 @@
 
 **Cause.** The providers read the sandbox's record after each command, and timed an ENTRYPOINT by the trainer's clock. E2B's layer read the record before it started a command's deadline.
 
-**Fix.** The providers count that wait as lost time. The head start and health checks count only their own sleeps and commands. E2B's deadline starts when the request arrives.
+**Fix.** The providers count that wait as lost time, and so that of a change of network. A sandbox can make its snapshot slow, so beside one they time reads of etcd. The head start and health checks count only their own sleeps and commands. E2B's deadline starts when the request arrives.
 
-**Cost.** CZ-1 is partly open. Commands still wait for etcd, which a field in `Exit` would cure, and other calls that need etcd are not counted.
+**Cost.** Commands of a task with no limits still wait for etcd, which a field in `Exit` would cure. By reading, a snapshot's wait for a store that stalls with no error is not counted, which is what is left of CZ-1.
 
 **Test.** Those that name the ids, in `bugs/test_connectors_in_stalls.py`.

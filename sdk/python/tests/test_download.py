@@ -93,3 +93,13 @@ async def test_a_link_that_stays_inside_is_kept_however_it_is_spelt(box, tmp_pat
     """CN-16."""
     await box.exec("mkdir -p /out/bin; cd /out/bin; ln -s .//../answer in; ln -s ./.././../answer out")
     assert await box.download("/out", tmp_path) == ["/out/bin/out"]
+
+
+async def test_an_upload_keeps_hard_links(box, tmp_path):
+    """RF-2. The two names go in different calls."""
+    (tmp_path / "a").write_bytes(bytes(9 << 20))
+    (tmp_path / "d").mkdir()
+    os.link(tmp_path / "a", tmp_path / "d/b")
+    for _ in range(2):
+        await box.upload(tmp_path, "/task")
+        assert (await box.exec("cd /task; [ a -ef d/b ] && stat -c '%h %s' d/b")).stdout == f"2 {9 << 20}\n"

@@ -382,6 +382,26 @@ class Trial:
         async with self.guarded() as box:
             await box.command(command).kill()
 
+    async def snapshot(self, ttl: float) -> str:
+        """A sandbox can make its snapshot slow, so only the waits of a read of etcd beside that are lost time."""
+
+        async def time_etcd() -> None:
+            while True:
+                await asyncio.sleep(Delays.PROMPT / 4)
+                asked = time.monotonic()
+                try:
+                    with contextlib.suppress(ForkyardError):  # no snapshot has a sandbox's id
+                        await self.yard.snapshot(self.box.id).info()
+                finally:
+                    self._delays.waited_since(asked)
+
+        timing = asyncio.ensure_future(time_etcd())
+        try:
+            return (await self.box.snapshot(ttl=ttl)).id
+        finally:
+            timing.cancel()
+            await asyncio.wait([timing])
+
     async def _check_exists(self, error: NotFound) -> None:
         try:
             await self.box.info()

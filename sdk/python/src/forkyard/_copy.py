@@ -106,11 +106,16 @@ def _entries(source: Path, describe: Callable[[str, os.stat_result], tarfile.Tar
     top = describe(".", source.stat())
     top.type, top.mode = tarfile.DIRTYPE, 0o755  # which changes no destination that exists
     directories, tree = [top], list(_tree(source))
+    first_names: dict[tuple[int, int], str] = {}  # by device and inode
     yield top, b""
     for local in tree:
         found = local.lstat()
         entry = describe(_wire.path_text(os.fsencode("/".join(local.parts[len(source.parts) :]))), found)
-        if stat.S_ISREG(found.st_mode):
+        first = first_names.setdefault((found.st_dev, found.st_ino), entry.name) if found.st_nlink > 1 else entry.name
+        if stat.S_ISREG(found.st_mode) and first != entry.name:
+            entry.type, entry.linkname = tarfile.LNKTYPE, first
+            yield entry, b""
+        elif stat.S_ISREG(found.st_mode):
             yield from _file_entries(local, entry)
         elif stat.S_ISLNK(found.st_mode):
             entry.type, entry.linkname = tarfile.SYMTYPE, _wire.path_text(os.readlink(bytes(local)))

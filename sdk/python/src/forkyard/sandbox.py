@@ -34,7 +34,14 @@ _WRITE_SIZE = 4 << 20
 # A host gives a save this long. Leaving sooner would cancel a large one at every try.
 _SAVE_SECONDS = 300
 #: A healthy cluster answers these at once. A sandbox can make the others slow, by a large tree or an unread pipe.
-_PROMPT_CALLS = ("Guest/MakeDir", "Guest/ReadFile", "Guest/Stat", "Guest/WriteFile", "Guest/WriteArchive")
+_PROMPT_CALLS = (
+    "Guest/MakeDir",
+    "Guest/ReadFile",
+    "Guest/Stat",
+    "Guest/WriteFile",
+    "Guest/WriteArchive",
+    "Yard/Update",
+)
 
 
 _Self = TypeVar("_Self")

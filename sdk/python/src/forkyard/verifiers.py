@@ -298,8 +298,8 @@ class ForkyardBackend(RuntimeBackend):
             await box._call("Yard/Update", network={"open": "*" in rules, "allow": allow})
 
     async def snapshot(self, taken: Callable[[Snapshot], None] | None = None) -> Snapshot:
-        async with self._box() as box:
-            snapshot = Snapshot(id=(await box.snapshot(ttl=7 * LIFE)).id)
+        async with self._box():
+            snapshot = Snapshot(id=await self._trial.snapshot(7 * LIFE))
         if taken:
             taken(snapshot)
         return snapshot

@@ -29,14 +29,23 @@ def stall_etcd(cluster, seconds):
     return timer
 
 
-async def test_a_trials_wait_for_etcd_is_lost_time(cluster):
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda trial: trial.exec("true"),
+        lambda trial: trial.snapshot(600),
+        lambda trial: trial.box.update(network=False),
+    ],
+    ids=["command", "snapshot", "network"],
+)
+async def test_a_trials_wait_for_etcd_is_lost_time(cluster, call):
     """CZ-1."""
     cluster.start()
     trial = Trial(Container(image="base", command=IDLE), {})
     await trial.start("stalled", None, shared=False)
     await trial.exec("true")
     stall_etcd(cluster, 3)
-    await trial.exec("true")
+    await call(trial)
     trial.note_timeout()
     with pytest.raises(ForkyardError, match="held it up"):
         await trial.exec("true")
@@ -99,3 +108,20 @@ def test_a_listing_whose_sandbox_ends_is_whole_or_fails(cluster):
     time.sleep(0.5)
     sandbox.kill()
     assert listing.exception() or len(listing.result()) == 8000
+
+
+@pytest.mark.bug("CW-7", "DID NOT RAISE", sometimes=True)
+async def test_short_stalls_of_a_gateway_add_up(cluster):
+    cluster.start()
+    trial = Trial(Container(image="base", command=IDLE), {})
+    await trial.start("stuttering", None, shared=False)
+    try:
+        for _ in range(10):
+            os.kill(cluster.pid("gateway"), signal.SIGSTOP)
+            threading.Timer(0.6, os.kill, (cluster.pid("gateway"), signal.SIGCONT)).start()
+            await trial.exec("true")
+        trial.note_timeout()
+        with pytest.raises(ForkyardError, match="held it up"):
+            await trial.exec("true")
+    finally:
+        await trial.stop()

@@ -79,3 +79,29 @@ def test_a_request_that_a_drain_cuts_is_not_blamed_on_the_port(cluster):
     box.exec("until [ -e /asked ]; do sleep 0.1; done", timeout=30)
     control(cluster.cli("drain", box.info().host).returncode, 0)
     assert b"port is not open" not in asking.result(60)
+
+
+@pytest.mark.bug("CW-6", r"after a stall: (?s:.*)\[exit 1\]")
+def test_a_connection_that_its_gateway_holds_up_is_not_scored(cluster):
+    box = cluster.start().create("base")
+    command = begin(box, SERVER + "peer.sendall(b'hello'); peer.settimeout(4); peer.recv(9)")
+    with box.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
+        connection.recv(9)
+        os.kill(cluster.pid("gateway"), signal.SIGSTOP)
+        time.sleep(0.5)
+        connection.sendall(b"in time")
+        time.sleep(6)
+        os.kill(cluster.pid("gateway"), signal.SIGCONT)
+        expect("after a stall", verdict(box.command(command).wait), "excused")
+
+
+@pytest.mark.bug("CI-15", "connections that worked: 256")
+def test_a_closed_forward_does_not_count(cluster):
+    box = cluster.start().create("base")
+    begin(box, SERVER + "peers = []\nwhile True: peer.sendall(b'hello'); peers.append(peer); peer = server.accept()[0]")
+    worked = 0
+    with box.forward(9000) as port:
+        for _ in range(400):
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port.port), 30) as connection:
+                worked += bool(connection.recv(9))
+    assert worked == 400, f"connections that worked: {worked}"
