@@ -8,6 +8,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 func raiseLevelCommand() *cobra.Command {
@@ -23,6 +24,9 @@ func raiseLevelCommand() *cobra.Command {
 		res, err := client.Call(ctx, s.Client, s.Yard.RaiseLevel, req)
 		if err != nil {
 			return err
+		}
+		if res.Level < uint32(level.Top) {
+			return api.Errorf(api.Incompatible, "the gateway that answered runs an older build, so the cluster is at level %d, and not %d. Upgrade every role first", res.Level, level.Top)
 		}
 		return s.print(object(res), row(fmt.Sprintf("The cluster is at level %d", res.Level)))
 	})

@@ -93,9 +93,10 @@ func newYard(t *testing.T) *yard {
 	y := &yard{t: t, ledger: must(ledger.OpenStore(ctx, etcd)), hosts: map[string]*clerk{}, etcd: &line{Store: etcd}}
 	own := must(ledger.OpenStore(ctx, y.etcd))
 	t.Cleanup(func() { y.ledger.Close(); own.Close() })
-	first := y.addHost("a", nil)
-	y.addHost("b", nil)
-	time.AfterFunc(10*time.Millisecond, func() { _ = y.ledger.Renew(ctx, first.self, nil) }) // New waits for one
+	for _, name := range []string{"a", "b"} {
+		host := y.addHost(name, nil)
+		time.AfterFunc(10*time.Millisecond, func() { _ = y.ledger.Renew(ctx, host.self, nil) }) // New waits for that
+	}
 	y.gateway = must(New(ctx, Config{Ledger: own, Dialer: wire.NewDialer(nil)}))
 	t.Cleanup(func() { prometheus.Unregister(fleet{y.gateway}) })
 	y.Client = must(client.New("http://"+y.serve(y.gateway.Handler()), ""))

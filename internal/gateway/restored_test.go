@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,5 +40,28 @@ func TestAStateFromABackupIsNotHandedOutAsTheLastSaved(t *testing.T) {
 	y.commit(ledger.Commit{Put: []ledger.Record{record}})
 	if _, err := y.Yard.TakeSnapshot(ctx, &api.TakeSnapshotRequest{Target: y.Sandbox(box.ID).Target(), LastSaved: true}); api.KindOf(err) != api.SandboxLost {
 		t.Errorf("a caller with no generation gets %v", err)
+	}
+}
+
+// OW-8. The drill's janitor is older than its gateway, and renews in the restored etcd, where the real host never does.
+func TestADrillsOwnJanitorVouchesForNoHost(t *testing.T) {
+	ctx := t.Context()
+	records := must(ledger.OpenStore(ctx, kvtest.New()))
+	defer records.Close()
+	host := must(records.Register(ctx, ledger.Member{Name: "real", Role: ledger.Host}))
+	janitor := must(records.Register(ctx, ledger.Member{Name: "drill", Role: ledger.Janitor}))
+	members := records.NewMembers()
+	must(0, members.Refresh(ctx))
+	over, cancel := context.WithCancel(ctx)
+	cancel()
+	in := inheritHosts(over, members)
+	for _, renewing := range []*ledger.Incarnation{janitor, host} {
+		if in.mayCall(renewing.ID) {
+			t.Errorf("%s may be called before it has renewed", renewing.ID)
+		}
+		must(0, errors.Join(records.Renew(ctx, renewing, nil), members.Refresh(ctx)))
+		if !in.mayCall(renewing.ID) {
+			t.Errorf("%s may not be called after it has renewed", renewing.ID)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package janitor
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
 )
@@ -29,17 +30,28 @@ func (j *Janitor) wantsLess(than uint64) bool {
 	return j.config.Capacity > 0 && (than == 0 || j.config.Capacity < than)
 }
 
-// keepCapacity sets this janitor's again after another has lifted or raised it, or has gone.
-func (j *Janitor) keepCapacity(ctx context.Context) error {
-	set, by, err := j.ledger.GetCapacity(ctx)
-	if err != nil {
-		return err
+// capacityOutlasts is how long a janitor may be away, as in a restart, before one with no capacity lifts its limit.
+const capacityOutlasts = 20 * time.Second
+
+// keepCapacity returns what sets this janitor's again after another has lifted or raised it, or has gone.
+func (j *Janitor) keepCapacity() func(context.Context) error {
+	backed := time.Now()
+	return func(ctx context.Context) error {
+		set, by, err := j.ledger.GetCapacity(ctx)
+		if err != nil {
+			backed = time.Now()
+			return err
+		}
+		j.capped.Store(set > 0)
+		orphaned := set > 0 && by != "" && by != j.config.Self.Name && !j.isListed(by)
+		if !orphaned {
+			backed = time.Now()
+		}
+		if j.wantsLess(set) || orphaned && (j.config.Capacity > 0 || time.Since(backed) > capacityOutlasts) {
+			return j.ledger.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
+		}
+		return nil
 	}
-	j.capped.Store(set > 0)
-	if j.wantsLess(set) || j.config.Capacity > 0 && by != "" && by != j.config.Self.Name && !j.isListed(by) {
-		return j.ledger.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
-	}
-	return nil
 }
 
 func (j *Janitor) measureIfCapped(ctx context.Context) (err error) {

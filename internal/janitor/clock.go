@@ -134,11 +134,11 @@ func (j *Janitor) handOnAges() func(context.Context) error {
 	inherited, fineAt := false, time.Now()
 	return func(ctx context.Context) error {
 		if inherited && j.isFirst() && !j.clock.inDoubt() {
-			if err := j.ledger.PutAges(ctx, j.clock.ages(handedOnBlur)); err != nil || time.Since(fineAt) < fineInterval || j.clock.inDoubt() {
+			if err := j.ledger.PutAges(ctx, j.refusals.discount(j.clock.ages(handedOnBlur))); err != nil || time.Since(fineAt) < fineInterval || j.clock.inDoubt() {
 				return err
 			}
 			fineAt = time.Now()
-			return j.ledger.PutFineAges(ctx, j.clock.ages(blur))
+			return j.ledger.PutFineAges(ctx, j.refusals.discount(j.clock.ages(blur)))
 		} else if inherited {
 			return nil
 		}

@@ -23,6 +23,8 @@ type skewed struct {
 	image  *ledger.Image
 	// These are how far ahead the janitor's clock is, and the host's.
 	janitorAhead, hostAhead atomic.Int64
+	// stranded is what the host says of itself.
+	stranded atomic.Bool
 }
 
 func runSkewed(t *testing.T, test func(*testing.T, *skewed)) {
@@ -34,7 +36,7 @@ func runSkewed(t *testing.T, test func(*testing.T, *skewed)) {
 		check(t, s.ledger.Retire(ctx, y.self.Load().ID))
 		go func() {
 			for ctx.Err() == nil {
-				if err := s.ledger.Renew(ctx, s.host, &api.Load{}); errors.Is(err, ledger.ErrDead) {
+				if err := s.ledger.Renew(ctx, s.host, &api.Load{Stranded: s.stranded.Load()}); errors.Is(err, ledger.ErrDead) {
 					t.Error("the host was given up")
 					return
 				}

@@ -17,6 +17,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 const (
@@ -31,6 +32,8 @@ type refusals struct {
 	mu        sync.Mutex
 	waits     ledger.Waits
 	suspected map[ledger.IncarnationID]*ledger.Waits
+	// storeAway has those in which the store was away or yet to be taken over, so that nothing that is saved could be used.
+	storeAway ledger.Waits
 }
 
 // noteRefusals is for every janitor, as any may become the first.
@@ -40,6 +43,9 @@ func (j *Janitor) noteRefusals(context.Context) error {
 	defer r.mu.Unlock()
 	if j.ledger.Crowded() {
 		r.waits.Add(since)
+	}
+	if j.storeInUse.Load() || j.stranded.Load() && !slices.ContainsFunc(j.members.List(), reachesTheStore) {
+		r.storeAway.Add(since.Add(-probeInterval - blob.ProbeTimeout)) // it takes that long to notice
 	}
 	suspected := map[ledger.IncarnationID]*ledger.Waits{}
 	for _, s := range j.members.List() {
@@ -51,8 +57,39 @@ func (j *Janitor) noteRefusals(context.Context) error {
 	return nil
 }
 
+func reachesTheStore(s ledger.Status) bool {
+	return s.Role == ledger.Host && s.State == ledger.Live && !s.Load.GetStranded()
+}
+
 func (r *refusals) of(host ledger.IncarnationID) *ledger.Waits {
 	return cmp.Or(r.suspected[host], new(ledger.Waits))
+}
+
+// discount takes the whole cluster's waits off ages, for a janitor that has not seen them.
+func (r *refusals) discount(ages []ledger.Age) []ledger.Age {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	for i, age := range ages {
+		then := now.Add(-age.Least)
+		ages[i].Least = max(0, age.Least-r.waits.Since(then)-r.storeAway.Since(then))
+	}
+	return ages
+}
+
+// livesClock is a clock on which an outage of the store uses up no life.
+type livesClock struct {
+	*clock
+	refusals *refusals
+}
+
+// Over implements ledger.Clock.
+func (c livesClock) Over(rev int64, life time.Duration, end time.Time) bool {
+	age, _ := c.age(rev)
+	c.refusals.mu.Lock()
+	away := c.refusals.storeAway.Since(time.Now().Add(-age))
+	c.refusals.mu.Unlock()
+	return age-away >= life && c.clock.Over(rev, life, end)
 }
 
 // An expiry is one round of ending what is past its time to live (ledger/expiry.go).
@@ -68,7 +105,7 @@ type expiry struct {
 // expire also reminds hosts of their tombstones.
 func (j *Janitor) expire(ctx context.Context) error {
 	e := &expiry{Janitor: j, silent: map[ledger.IncarnationID]bool{}, sleepy: map[ledger.IncarnationID][]*ledger.Sandbox{}}
-	expiryErr := j.ledger.Expire(ctx, j.clock, func(overdue []*ledger.Sandbox) []*ledger.Sandbox { return e.judge(ctx, overdue) })
+	expiryErr := j.ledger.Expire(ctx, livesClock{j.clock, &j.refusals}, func(overdue []*ledger.Sandbox) []*ledger.Sandbox { return e.judge(ctx, overdue) })
 	waiting, tombstonesErr := j.ledger.Tombstones(ctx)
 	var calls errgroup.Group
 	calls.SetLimit(hostsAtOnce)

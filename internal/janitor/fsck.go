@@ -35,8 +35,7 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 	marks, err := j.readMarks(ctx)
 	if err == nil && req.TakeOver && marks.Unclaimed() && !marks.WrongStore() {
 		err = j.takeOver(ctx, marks.StoreMark)
-	}
-	if err == nil && marks.Restored {
+	} else if err == nil && marks.Restored {
 		err = j.followMoves(ctx, marks.StoreMark)
 	}
 	if err != nil {
@@ -70,6 +69,10 @@ func (j *Janitor) takeOver(ctx context.Context, restore ledger.StoreMark) error 
 	if err := j.ledger.ClaimStore(ctx, j.store, restore); errors.Is(err, ledger.ErrObjected) {
 		return api.Errorf(api.Invalid, "%v", err)
 	} else if err != nil {
+		return err
+	}
+	// Calls that have been waiting go ahead at once, and would find the packs of moved states missing.
+	if err := j.followMoves(ctx, restore); err != nil {
 		return err
 	}
 	j.ledger.TakeOver(restore)

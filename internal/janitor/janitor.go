@@ -170,7 +170,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	ifFirst("marking the store", markInterval, 0, j.markOnDemand)
 	ifFirst("collection", collectInterval, restFactor, j.collectInBackground())
 	ifFirst("compaction", compactInterval, restFactor, j.compactInBackground)
-	every("keeping the capacity", expiryInterval, 0, j.keepCapacity)
+	every("keeping the capacity", expiryInterval, 0, j.keepCapacity())
 	ifFirst("measuring", measureInterval, restFactor, j.measureIfCapped)
 	tasks.Wait()
 

@@ -58,10 +58,10 @@ func (j *Janitor) markStore(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 	return m, err
 }
 
-// raiseMark is markStore, and also deletes what that makes needless.
+// raiseMark is markStore, and also deletes what that makes needless, unless a copier may have listed it.
 func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, error) {
 	raised, err := j.markStore(ctx, m)
-	if err != nil {
+	if err != nil || m.Held {
 		return raised, err
 	}
 	// Each host leaves a witness, so there may be a thousand.

@@ -1,12 +1,14 @@
 package janitor
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/bubble"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -57,4 +59,43 @@ func TestABackupOutlivesCompactions(t *testing.T) {
 	if err := y.ledger.Relocate(y.ctx, restore, func(r snapshot.Root) (snapshot.Root, bool) { return r, true }); !errors.Is(err, ledger.ErrConflict) {
 		t.Errorf("once collection goes on, a late relocation gives %v", err)
 	}
+}
+
+// onPut calls before ahead of each write.
+type onPut struct {
+	*bucket
+	before func(name string)
+}
+
+func (o *onPut) Put(ctx context.Context, name string, data []byte) error {
+	if o.before != nil {
+		o.before(name)
+	}
+	return o.bucket.Put(ctx, name, data)
+}
+
+// OW-2. The first mark after a restore lets waiting calls in.
+func TestATakeOverFindsMovedStatesBeforeAnythingRuns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		memory, store := kvtest.New(), &onPut{bucket: newBucket()}
+		etcd := kvtest.NewSwappable(memory)
+		y := newYard(t, etcd, store)
+		kept := noise(1, 50<<10)
+		first := y.snapshot("first", y.image, map[string][]byte{"kept": kept, "a": noise(2, 300<<10)})
+		task := y.snapshot("task", first, map[string][]byte{"a": nil})
+		y.remove(first)
+		backup := memory.Backup()
+		y.settle()
+		etcd.Store(backup)
+		marks := 0
+		store.before = func(name string) {
+			if strings.HasPrefix(name, ledger.StoreMarkPrefix) {
+				marks++
+				y.wantFile(task, "kept", kept)
+			}
+		}
+		if res := must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true})); !isWhole(res) || marks == 0 {
+			t.Fatal(res, marks)
+		}
+	})
 }

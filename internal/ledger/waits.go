@@ -57,9 +57,15 @@ func Overdue(life *api.Life, waits ...*Waits) time.Duration {
 		overdue = min(overdue, life.Overdue.AsDuration())
 	}
 	for _, w := range waits {
-		for _, s := range w.spans {
-			overdue -= max(0, min(s.until.Sub(s.from), s.until.Sub(began)))
-		}
+		overdue -= w.Since(began)
 	}
 	return overdue
+}
+
+// Since returns how long those from then on have been.
+func (w *Waits) Since(then time.Time) (total time.Duration) {
+	for _, s := range w.spans {
+		total += max(0, min(s.until.Sub(s.from), s.until.Sub(then)))
+	}
+	return total
 }

@@ -1,0 +1,94 @@
+package janitor
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/internal/ledger"
+)
+
+// RF-1.
+func TestTheNextJanitorKnowsThatRenewalsWereRefused(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		etcd := &crowdedEtcd{Store: s.etcd}
+		first, stop := context.WithCancel(t.Context())
+		go newJanitor(t, etcd, s.bucket).Run(first)
+		left := s.mortals("key")
+		time.Sleep(time.Minute)
+		etcd.crowded.Store(true)
+		time.Sleep(2 * testLife)
+		stop()
+		time.Sleep(5 * time.Second)
+		go newJanitor(t, etcd, s.bucket).Run(t.Context())
+		time.Sleep(time.Minute)
+		etcd.crowded.Store(false)
+		if time.Sleep(testLife - time.Minute - 10*time.Second); left() != 1 {
+			t.Errorf("%d are left, and not the sandbox alone", left())
+		}
+		if time.Sleep(time.Minute); left() != 0 {
+			t.Error("it has outlived its time")
+		}
+	})
+}
+
+// OW-1.
+func TestAnOutageOfTheStoreUsesUpNoSnapshotsLife(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		store := &farSide{bucket: s.bucket}
+		go newJanitor(t, s.etcd, store).Run(t.Context())
+		left := s.mortals("key")
+		time.Sleep(time.Minute)
+		store.cut.Store(true)
+		s.stranded.Store(true)
+		time.Sleep(2 * testLife)
+		store.cut.Store(false)
+		s.stranded.Store(false)
+		if time.Sleep(testLife - time.Minute - 10*time.Second); left() != 2 {
+			t.Errorf("%d of 2 are left", left())
+		}
+		if time.Sleep(time.Minute); left() != 0 {
+			t.Error("they have outlived their time")
+		}
+	})
+}
+
+// OW-3.
+func TestACapacityGoesWithItsJanitorButOutlastsItsRestart(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		limited, spare := newJanitor(t, s.etcd, s.bucket), newJanitor(t, s.etcd, s.bucket)
+		limited.config.Self.Name, limited.config.Capacity, spare.config.Self.Name = "limited", 1<<40, "spare"
+		life, stop := context.WithCancel(t.Context())
+		go limited.Run(life)
+		time.Sleep(5 * time.Second)
+		go spare.Run(t.Context())
+		time.Sleep(5 * time.Minute)
+		stop()
+		if time.Sleep(capacityOutlasts - 5*time.Second); must(s.ledger.GetStorage(t.Context())).Capacity != 1<<40 {
+			t.Error("a restart would lift it")
+		}
+		if time.Sleep(time.Minute); must(s.ledger.GetStorage(t.Context())).Capacity != 0 {
+			t.Error("it has outlived its janitor")
+		}
+	})
+}
+
+// OW-4.
+func TestAHoldKeepsTheMarksThatACopierHasListed(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		s.startJanitor()
+		time.Sleep(time.Minute)
+		check(t, s.ledger.HoldCollection(t.Context(), true, ""))
+		time.Sleep(time.Second)
+		listed := s.bucket.names(ledger.StoreMarkPrefix)
+		time.Sleep(5 * collectInterval)
+		for _, name := range listed {
+			if len(s.bucket.names(name)) == 0 {
+				t.Errorf("%s has gone", name)
+			}
+		}
+		if len(listed) == 0 {
+			t.Error("there was no mark")
+		}
+	})
+}
