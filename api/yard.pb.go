@@ -5570,6 +5570,8 @@ type Exit struct {
 	Hint string `protobuf:"bytes,60,opt,name=hint,proto3" json:"hint,omitempty"`
 	// A filter that it left running, such as tee or sort, still had its output open, so more of that may have been to come.
 	OutputCut bool `protobuf:"varint,75,opt,name=output_cut,json=outputCut,proto3" json:"output_cut,omitempty"`
+	// Its input was open, and it had had none for over a second. A caller with some on its way tells of that by InputRequest.held_us. It is never stored.
+	WantedInput bool `protobuf:"varint,76,opt,name=wanted_input,json=wantedInput,proto3" json:"wanted_input,omitempty"`
 	// As time(1) gives them: the CPU time of its first process and of all that were waited for, and the largest resident set among them.
 	// The latter counts from the last time that the sandbox was restored.
 	CpuUs         uint64 `protobuf:"varint,150,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
@@ -5660,6 +5662,13 @@ func (x *Exit) GetHint() string {
 func (x *Exit) GetOutputCut() bool {
 	if x != nil {
 		return x.OutputCut
+	}
+	return false
+}
+
+func (x *Exit) GetWantedInput() bool {
+	if x != nil {
+		return x.WantedInput
 	}
 	return false
 }
@@ -8093,7 +8102,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cut\x18+ \x01(\bR\x03cut\x12\x12\n" +
 	"\x04gone\x18, \x01(\bR\x04gone\x12\x16\n" +
 	"\x06unsent\x18- \x01(\bR\x06unsent\x12\x10\n" +
-	"\x03fed\x18< \x01(\x04R\x03fed\"\xcc\x02\n" +
+	"\x03fed\x18< \x01(\x04R\x03fed\"\xef\x02\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -8103,7 +8112,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\toom_kills\x18\x15 \x01(\rR\boomKills\x12\x12\n" +
 	"\x04hint\x18< \x01(\tR\x04hint\x12\x1d\n" +
 	"\n" +
-	"output_cut\x18K \x01(\bR\toutputCut\x12\x16\n" +
+	"output_cut\x18K \x01(\bR\toutputCut\x12!\n" +
+	"\fwanted_input\x18L \x01(\bR\vwantedInput\x12\x16\n" +
 	"\x06cpu_us\x18\x96\x01 \x01(\x04R\x05cpuUs\x12 \n" +
 	"\vpeak_memory\x18\x97\x01 \x01(\x04R\n" +
 	"peakMemory\"\x93\x01\n" +
