@@ -158,6 +158,10 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 	if exit := api.FailureOf(err).GetExit(); exit != nil {
 		result.Exit = exit
 	}
+	if result.Exit != nil && s.wasStarved(ctx, result) {
+		result.Exit.Stalled.Interrupted, result.Exit.Stalled.Reason = true, "its input was held up on the way"
+		err = api.Verdict(result.Exit, api.FailureOf(err))
+	}
 	if s.client.acceptsInterrupted {
 		err = api.Uninterrupted(err)
 	}
@@ -179,7 +183,14 @@ func (s *Sandbox) leave(ctx context.Context, target *api.Target, command string,
 
 // Input writes to the stdin of a command started with KeepStdin or a pty, and then closes it if asked.
 func (s *Sandbox) Input(ctx context.Context, command string, data []byte, thenClose bool) error {
+	sent := time.Now()
+	s.noteInput(command, sent)
 	_, err := guestCall(ctx, s, s.client.Guest.Input, &api.InputRequest{Target: s.Target(), Command: command, Data: data, Close: thenClose})
+	kind := api.KindOf(err)
+	mayHaveMissed := err == nil && thenClose || kind == api.Invalid || kind == api.Unavailable && ctx.Err() == nil // a close succeeds even after the end
+	if !mayHaveMissed || time.Since(sent) < time.Second {
+		s.noteInput(command, time.Time{})
+	}
 	return err
 }
 

@@ -10,4 +10,21 @@
 
 **Cost.** Such a command is interrupted even if it was not reading. Clients of afa1f0ce get only the first of these rules. The Go client does not notice a lone gateway that hangs and then answers.
 
-**Test.** The first three in `test_absent_callers.py`, which failed without the fix. A gateway that hangs has no test.
+**Test.** The first three in `test_absent_callers.py`, which failed without the fix.
+
+## A fault that breaks no connection
+**Status.** Fixed in part.
+
+**Ids.** CW-5. **Found by** the check of fa0a53cc.
+
+**How it showed.** A host was cut off from its gateway for 6 s, or a lone gateway stood still. A command that read streamed input timed out, and that was scored.
+
+**Cause.** The host saw no cut, and no try failed, so none had `held_us`.
+
+**Fix.** An exit says whether the command had wanted input for over a second. If so, a client with an `Input` on its way sends `held_us`, and the host interrupts the command if that was sent over a second before its end.
+
+**Other ways.** Timing every `Input` would interrupt commands on a link that is merely slow.
+
+**Still open.** A command that gets the late input and goes on is not interrupted, though a timer of its own may have fired. Nor is one whose input and end go through different handles, as in E2B's layer, or whose Docker client is the one that is held up.
+
+**Test.** `bugs/test_input_in_stalls.py`. What is open has none.

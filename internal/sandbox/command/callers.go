@@ -308,6 +308,7 @@ func (t *Table) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent) e
 	c.ToldNs = t.now()
 	t.setMarksLocked(slices.DeleteFunc(t.marks, c.hasTold))
 	exit, failure := proto.CloneOf(c.Exit), c.Failure
+	exit.WantedInput = c.wantedInput
 	if failure == nil && r.cut {
 		failure = api.FailureOf(api.Errorf(api.LimitExceeded,
 			"command %s ended with exit code %d, but the start of its output is gone: only the last 8 MiB are kept until somebody attaches", c.Info.Command, exit.Code))

@@ -329,6 +329,7 @@ func (t *Table) endLocked(c *command) {
 	t.reviewHarmLocked()
 	t.reviewAlarmsLocked(c)
 	c.reviewInput()
+	c.wantedInput = c.hasLongWantedInput()
 	c.Exit.Stalled = c.stalled()
 	c.reviewWallClock(c.Exit.Stalled, time.Now())
 	if len(t.marks) > 0 {

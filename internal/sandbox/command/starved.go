@@ -22,6 +22,11 @@ func (c *command) reviewInput() {
 	}
 }
 
+// hasLongWantedInput is for a command that ends. Its caller may know of input that is on its way.
+func (c *command) hasLongWantedInput() bool {
+	return c.input != nil && !c.Info.Pty && !c.Stdin.Closing && c.wantsInput() && time.Since(c.fedAt) > stall.Tolerated
+}
+
 // reviewLateInput is for input that faults have held up for that long. It fails if the command has ended meanwhile.
 func (t *Table) reviewLateInput(c *command, held time.Duration) error {
 	t.mu.Lock()

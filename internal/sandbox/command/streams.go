@@ -242,7 +242,7 @@ func (t *Table) feed(c *command, file *os.File) {
 		case c.unfed() == 0 && c.Stdin.Closing:
 			t.closeInputLocked(c)
 		case c.unfed() == 0:
-			c.feeding = false
+			c.feeding, c.fedAt = false, time.Now()
 			return
 		case c.fed < c.pending.Start():
 			t.condemnLocked(c, api.Interrupted, inputLost)

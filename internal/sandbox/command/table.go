@@ -93,6 +93,9 @@ type command struct {
 	pending *spool.Buffer
 	fed     uint64
 	feeding bool
+	// fedAt is when it was last left with no input to come, and wantedInput says that it ended long after that.
+	fedAt       time.Time
+	wantedInput bool
 	readers map[*reader]bool
 	// awaited is until when output is kept for a caller that is not there.
 	awaited time.Time
@@ -122,7 +125,7 @@ type command struct {
 // newCommand moves state's input and output to the spool, and so may wait for the disk.
 func (t *Table) newCommand(state *CommandState) *command {
 	pool := t.host.spool
-	c := &command{CommandState: state, order: state.takeOrder(), pending: pool.NewBuffer(0)}
+	c := &command{CommandState: state, order: state.takeOrder(), pending: pool.NewBuffer(0), fedAt: time.Now()}
 	c.pending.Fill(c.Stdin.Pending)
 	c.Stdin.Pending = nil
 	for i, saved := range []*OutputState{state.Stdout, state.Stderr} {

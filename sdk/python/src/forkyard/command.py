@@ -15,9 +15,9 @@ from typing import TYPE_CHECKING, Any, Literal
 from . import _input, _wire
 from ._follower import STREAMS, Follower
 from ._keys import derived_key
-from ._transport import warn_if_untried
+from ._transport import Delays, warn_if_untried
 from ._wire import Message
-from .errors import ForkyardError, Invalid, SandboxLost, Unavailable
+from .errors import ForkyardError, Interrupted, Invalid, SandboxLost, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
@@ -54,6 +54,8 @@ class AsyncCommand:
         self._made = time.monotonic()
         # How much of the input that an earlier caller has sent is yet to be compared with this one's.
         self._uncompared = 0
+        # When input was sent that is on its way, or was slow and may have come too late.
+        self._input_sent: float | None = None
         # Set once it has started, if somebody waits for that.
         self._started: asyncio.Event | None = None
         # Until when its host keeps all output for a first caller, and whether a fault has made one too late.
@@ -84,7 +86,7 @@ class AsyncCommand:
         if pieces:
             async for piece in pieces:
                 await self.send(piece)
-        await self._call("Input", data=_wire.encode(data), close=close)
+        await self._send_input(data=_wire.encode(data), close=close)
 
     async def kill(self, signal: int = signal.SIGKILL) -> None:
         """Sends it a signal."""
@@ -97,6 +99,29 @@ class AsyncCommand:
     async def _call(self, method: str, key: str | None = None, /, **fields: Any) -> None:
         await self._sandbox._call(f"Guest/{method}", 0, key, generation=self._generation, command=self.id, **fields)
 
+    async def _send_input(self, key: str | None = None, /, **fields: Any) -> None:
+        sent = self._input_sent = self._input_sent or time.monotonic()
+        may_have_missed = False
+        try:
+            await self._call("Input", key, **fields)
+            may_have_missed = fields["close"]  # which succeeds even after the end
+        except (Invalid, Unavailable):
+            may_have_missed = True
+            raise
+        finally:
+            if not may_have_missed or time.monotonic() - sent < Delays.PROMPT:
+                self._input_sent = None
+
+    async def _was_starved(self, exit: Message | None) -> bool:
+        """Tells the host of input that was on its way while the command ended for want of it, which interrupts that."""
+        sent, self._input_sent = self._input_sent, None
+        if sent and exit and exit.get("wantedInput") and not exit.get("stalled", {}).get("interrupted"):
+            try:
+                await self._call("Input", heldUs=int((time.monotonic() - sent) * 1e6))
+            except Interrupted:
+                return True
+        return False
+
     async def _feed(self, pieces: AsyncIterator[bytes], close: bool = True) -> None:
         """Sends its input until it takes no more. The sandbox compares what an earlier caller has sent already."""
         if self._started:
@@ -106,7 +131,7 @@ class AsyncCommand:
             piece = await anext(pieces, b"")
             fields = {"data": _wire.encode(piece), "close": close and not piece, "offset": offset, "checksum": checksum}
             try:
-                await self._call("Input", derived_key(self.id, offset), **fields)
+                await self._send_input(derived_key(self.id, offset), **fields)
             except Invalid as error:
                 if f"the input of command {self.id} is closed" in str(error):  # as hosts of every release say it
                     return
@@ -157,6 +182,8 @@ class AsyncCommand:
                 with Follower(self, method, request) as follower:
                     await follower.advance(to_output=False)
         except ForkyardError as error:
+            if await self._was_starved(error._exit):
+                return await self._finish("Attach", {"command": self.id}, None, None)
             error.stdout, error.stderr = (self._output[stream].decode(errors="replace") for stream in STREAMS)
             raise
         except asyncio.CancelledError:
@@ -165,6 +192,9 @@ class AsyncCommand:
             elif delays:
                 delays.abandoned.append(self.id)
             raise
+        if await self._was_starved(self._exit):
+            self._exit = None
+            return await self._finish("Attach", {"command": self.id}, None, None)
         assert self._exit is not None
         warn_if_untried(self._sandbox.id, self._exit.get("snapshot", {}))
         return self._result(self._exit)
