@@ -238,12 +238,17 @@ func complete(completers ...completer) cobra.CompletionFunc {
 	}
 }
 
-// isDevice reports whether a stream is a terminal or /dev/null, rather than a file or a pipe.
-func isDevice(stream any) bool {
+// isUnredirected reports whether a stream is a terminal or /dev/null, rather than a file, a pipe or another device.
+func isUnredirected(stream any) bool {
 	f, ok := stream.(*os.File)
 	if !ok {
 		return false
 	}
 	info, err := f.Stat()
-	return err != nil || info.Mode()&os.ModeCharDevice != 0
+	if err != nil || info.Mode()&os.ModeCharDevice == 0 {
+		return err != nil
+	}
+	null, err := os.Stat(os.DevNull)
+	_, isTerminal := terminal(f)
+	return isTerminal || err != nil || os.SameFile(info, null)
 }

@@ -78,7 +78,7 @@ func execCommand() *cobra.Command {
 			}
 			return s.print(map[string]string{"command": result.Command}, row(result.Command))
 		}
-		if req.KeepStdin = !*noStdin && (*tty || !isDevice(s.in)); req.KeepStdin && req.CheckKey {
+		if req.KeepStdin = !*noStdin && (*tty || !isUnredirected(s.in)); req.KeepStdin && req.CheckKey {
 			return errors.New("a repeat with --key would send stdin again; add --no-stdin")
 		}
 		if !s.json {

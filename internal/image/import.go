@@ -7,9 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -139,14 +137,16 @@ func (in *importer) read(ctx context.Context, src *source) error {
 			return invalid("is cut short")
 		case err == io.EOF && len(in.tree.root.children) == 0:
 			return invalid("holds no files")
-		case err == io.EOF && in.tree.layer == 0 && isImageArchive(in.tree.root):
-			return invalid("is an OCI or docker archive, not a root file system: give `forkyard image import` the name of its file")
 		case err == io.EOF:
 			// A sender that decompresses learns of damage only at its stream's end. And a zeroed header looks like the tar's.
 			if _, err := io.Copy(padding{}, src); err != nil {
 				return err
 			}
 			if err := in.acls.convert(); err != nil {
+				return err
+			}
+			in.storing.Wait() // for the sizes of small files
+			if err := in.tree.checkPlain(); err != nil {
 				return err
 			}
 			in.tree.dropAUFS()
@@ -156,14 +156,6 @@ func (in *importer) read(ctx context.Context, src *source) error {
 			return err
 		}
 	}
-}
-
-// isImageArchive reports whether root has what `docker save` writes, in its newer form or its older, and no system.
-func isImageArchive(root *inode) bool {
-	has := func(name string) bool { return root.children[name].inode != nil }
-	isLayout := has(layoutFile) && has("index.json") && has("blobs")
-	isDocker := has("manifest.json") && slices.ContainsFunc(slices.Collect(maps.Keys(root.children)), digestInName.MatchString)
-	return (isLayout || isDocker) && !has("bin") && !has("etc") && !has("usr")
 }
 
 // padding takes what follows a tar.

@@ -179,6 +179,8 @@ func hostileArchives(t testing.TB) map[string][]byte {
 		"file as a directory": archive(t, file("a", "x"), file("a/b", "x")),
 		"long name":           archive(t, file(strings.Repeat("n", 256), "x")),
 		"deep by links":       archive(t, append(deep, file("l10/a", "x"))...),
+		"CW-10: data in dev":  archive(t, file("train/a", "x"), file("dev/split/a", "x")),
+		"CW-10: data as sys":  archive(t, file("sys", "x")),
 		"absurd size":         gnuTar(t, 1<<40),
 	}
 }

@@ -5,6 +5,7 @@ is "$(forkyard exec "$box" -- 'echo $A $PWD')" "a,b /etc"
 is "$(forkyard exec "$box" -u user -- id -un)" user
 is "$(forkyard inspect "$box" | json 'j["spec"]["limits"]["memory_mb"] + 1')" 513
 is "$(head -c 3000000 /dev/zero | forkyard exec "$box" -- wc -c)" 3000000
+is "$(forkyard exec "$box" -- 'head -c 16 | wc -c' </dev/urandom)" 16 # CW-9
 fails 3 oops forkyard exec "$box" -- 'echo oops >&2; exit 3'
 fails 125 "Raise --timeout" forkyard exec "$box" --timeout 200ms -- sleep 60
 

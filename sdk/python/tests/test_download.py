@@ -103,3 +103,10 @@ async def test_an_upload_keeps_hard_links(box, tmp_path):
     for _ in range(2):
         await box.upload(tmp_path, "/task")
         assert (await box.exec("cd /task; [ a -ef d/b ] && stat -c '%h %s' d/b")).stdout == f"2 {9 << 20}\n"
+
+
+async def test_a_private_directory_stays_private(box, tmp_path):
+    """CW-9."""
+    await box.exec("mkdir -p /out; mkdir -m 700 /out/private; mkdir -m 555 /out/closed")
+    await box.download("/out", tmp_path)
+    assert [(tmp_path / name).stat().st_mode & 0o777 for name in ("private", "closed")] == [0o700, 0o755]

@@ -216,6 +216,9 @@ class _Download:
         for path, info in made:  # only now, as filling a directory changes its time
             with self._opened(path) as directory:
                 _keep_time(info, directory)
+                if path:
+                    with contextlib.suppress(PermissionError):  # it was there already, and is somebody else's
+                        os.fchmod(directory, info.mode & 0o755 | 0o700)
         if self._left_out:  # it may be the whole directory that has gone, or the sandbox
             await self._box.stat(self._source)
         return self._left_out

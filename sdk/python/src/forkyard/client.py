@@ -391,7 +391,7 @@ class AsyncClient(Uncopied):
         """The generations whose losses a resume is to end. For any other sandbox, any state will do."""
         handles = list(self._sandboxes.values()) if ids is None else filter(None, map(self._sandboxes.get, ids))
         return {
-            handle.id: handle.generation
+            handle.id: (handle._passed_loss if salvaged and ids else 0) or handle.generation
             for handle in handles
             if (salvaged and ids) or handle.generation in (handle._lost, handle._lost_to_batch)
             if handle.generation and (salvaged or handle._overtaken != handle.generation)
@@ -468,7 +468,7 @@ class AsyncClient(Uncopied):
             if isinstance(failure, SandboxLost) and (handle := self._sandboxes.get(id)):
                 handle._lost_to_batch = handle.generation
                 if method == "Resume":
-                    handle._overtaken = handle.generation
+                    handle._overtaken, handle._passed_loss = handle.generation, 0
         warn((id, text) for id, outcome in done.items() for text in outcome.warnings)
         if failures:
             id, first = next(iter(failures.items()))

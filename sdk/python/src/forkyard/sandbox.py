@@ -81,6 +81,8 @@ class AsyncSandbox(Uncopied):
         # The generation whose loss a batch has raised, and one for which a resume has, and so told what the next gives.
         self._lost_to_batch = 0
         self._overtaken = 0
+        # The generation whose loss a resume by labels has ended, until one that names this sandbox says in which way.
+        self._passed_loss = 0
         # The generation that this client's last pause found.
         self._paused_in = 0
 
@@ -389,7 +391,7 @@ class AsyncSandbox(Uncopied):
         return generation
 
     def _adopt(self, answer: Message) -> None:
-        self.generation = max(self.generation, int(answer.get("generation", 0)))
+        self.generation, self._passed_loss = max(self.generation, int(answer.get("generation", 0))), 0
         self.host = answer.get("host", "")
 
     def _accept(self, answer: Message) -> None:
@@ -403,7 +405,9 @@ class AsyncSandbox(Uncopied):
     def _offer(self, answer: Message) -> None:
         """Adopts a resume, but a loss that nobody has heard of is raised once first."""
         if self.generation in (0, self._lost):
+            before = self.generation
             self._adopt(answer)
+            self._passed_loss = before if self.generation > before else 0
         else:
             self._offered, self.host = int(answer.get("generation", 0)), answer.get("host", "")
 
@@ -424,6 +428,7 @@ class AsyncSandbox(Uncopied):
         except SandboxLost:
             if target["generation"] == self.generation:
                 self._lost, self.generation = self.generation, max(self.generation, self._offered)
+                self._passed_loss = self._lost if self.generation > self._lost else 0
             raise
 
 

@@ -84,6 +84,22 @@ async def test_a_resume_says_if_another_has_recovered_it_in_the_other_way(box, o
     assert (await box.exec("true")).exit_code == 0
 
 
+@pytest.mark.parametrize("salvaged", [True, False])
+async def test_a_resume_by_labels_hides_no_lost_salvage_from_its_own_client(box, crash, salvaged):
+    """RF-4."""
+    await box.update(labels={"only": box.id})
+    await box.write("/f", "latest")
+    crash(box)
+    with pytest.raises(SandboxLost):
+        await box.exec("true")
+    await box._client.resume(labels={"only": box.id}, salvaged=salvaged, queue=60)
+    if not salvaged:
+        with pytest.raises(SandboxLost, match="recovered by another call"):
+            await box.resume(salvaged=True)
+    await box.resume(salvaged=salvaged)
+    assert (await box.exec("cat /f")).stdout == ("latest" if salvaged else "")
+
+
 async def test_a_repeated_resume_reports_a_second_loss(box, crash, monkeypatch):
     """RC-4."""
     await box.write("/f", "latest")
