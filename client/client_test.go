@@ -163,6 +163,9 @@ func TestAGatewayWithoutEtcdIsPassedOver(t *testing.T) {
 
 func TestBatchRetriesTheUndecidedAndNamesFailures(t *testing.T) {
 	s := &server{resume: func(req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
+		if req.Repeat != (len(req.Ids) == 1) { // CO-1
+			t.Errorf("the try for %v has repeat=%v", req.Ids, req.Repeat)
+		}
 		if slices.Equal(req.Ids, []string{"b"}) {
 			return out.Send(&api.Progress{Total: 1, Outcomes: []*api.Outcome{{Id: "b", Generation: 2}}})
 		}
