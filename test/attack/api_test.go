@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strconv"
@@ -120,7 +121,10 @@ conn = listener.accept()[0]; conn.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + conn.recv
 // Every call gets requests made of extreme values. Each must be answered, and blame the caller if it fails.
 func TestMalformedCalls(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB")
+	// Some of the strings are names on Docker Hub, whose absence is no fault of a caller's. So pulls go to an empty registry.
+	registry := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(registry.Close)
+	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB", "--allow-registry", registry.URL)
 	box, bystander := create(t, c, nil), create(t, c, nil)
 	must(box.Exec(soon(t), &api.ExecRequest{Target: &api.Target{Key: "cat"}, Script: "cat", KeepStdin: true, Background: true}, quiet))(t)
 	snap := must(box.Snapshot(soon(t)))(t)
@@ -134,6 +138,9 @@ func TestMalformedCalls(t *testing.T) {
 		for range 40 {
 			req := dynamicpb.NewMessage(m.Input())
 			f.fill(req)
+			if field := m.Input().Fields().ByName("reference"); m.Name() == "PullImage" && req.Has(field) {
+				req.Set(field, protoreflect.ValueOfString(registry.Listener.Addr().String()+"/"+req.Get(field).String()))
+			}
 			body, kind := must(proto.Marshal(req))(t), "application/proto"
 			if m.IsStreamingClient() || m.IsStreamingServer() {
 				n := len(body)
