@@ -2,7 +2,7 @@
 
 **Status.** Fixed, but for a part of BA-5 that has no right answer.
 
-**Ids.** FS-3, US-3 and BA-5.
+**Ids.** FS-3, US-3, BA-5 and EE-2.
 
 **Found by** the independent check of afa1f0ce.
 
@@ -21,7 +21,9 @@ So a graft from the same path now renumbers only the files that clash (`snapshot
 - A mount or a second path beside it took the numbers of the rollout's new files. Those of the first such source are now reserved before any graft is made: `test_several_grafts_keep_a_rollouts_numbers`.
 - A file with a hard link outside the graft was renumbered if the rollout had only changed its names outside, which moves its count and its ctime. Such a file now stays the task's, with both, and so stays one with those names:
   `test_a_file_stays_as_it_was_when_only_its_names_outside_change`, whose three forms failed without that.
-- **Open:** it is still renumbered if the rollout has changed the file itself, or given it more names inside. The graft then holds two different files that each had that number, so one must lose it.
+  The check of 45178f51 found that this also kept the count of a file that had lost a name inside (EE-2). That is renumbered again: `test_a_file_that_has_lost_a_name_inside_does_not_count_it`.
+  It also showed that an index which the rollout wrote afterwards has the rollout's ctime, and so still does not match.
+- **Open:** it is still renumbered if the rollout has changed the file itself, or how many names it has inside. The graft then holds two different files that each had that number, so one must lose it.
   Renumbering the one outside would do to an untouched file what FS-3 did. `test_a_changed_file_with_a_name_outside_keeps_its_number` is expected to fail.
 
 It timed grafts of 40,000 new directories at 1.5 s, against 0.08 before (one run, on a busy machine).

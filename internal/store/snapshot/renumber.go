@@ -54,7 +54,7 @@ func (c *clashes) settle(e *Entry, by uint64) {
 	if e.Ino == 0 || e.Ino > c.taken || c.freed.Bit(int(e.Ino)) == 1 {
 		return
 	}
-	if file, linked := c.linked[e.Ino]; linked && file.was == file.is && file.come <= file.gone {
+	if file, linked := c.linked[e.Ino]; linked && file.was == file.is && file.come == file.gone {
 		e.Nlink, e.Ctime = file.nlink, file.ctime
 	} else {
 		e.Ino += by

@@ -211,6 +211,14 @@ async def test_a_file_stays_as_it_was_when_only_its_names_outside_change(box, ta
     assert await sh(grader, look) == await sh(untouched, look)
 
 
+async def test_a_file_that_has_lost_a_name_inside_does_not_count_it(box, task):
+    """EE-2."""
+    await sh(box, "ln /repo/b /repo/c; ln /repo/b /outside")
+    task = await box.snapshot()
+    (grader,) = await task.fork(files={"/repo": await after(task, "rm /repo/c /outside")})
+    assert await sh(grader, "stat -c %h /repo/b") == "1\n"
+
+
 @pytest.mark.known
 @pytest.mark.bug("BA-5", "it has another number")
 async def test_a_changed_file_with_a_name_outside_keeps_its_number(box, task):
