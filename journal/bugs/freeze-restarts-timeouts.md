@@ -19,3 +19,4 @@ If the freeze catches a thread in the microsecond between entering an identical 
 **Cost.** One read of `/proc` for each thread that a look finds newly asleep, and four if it has a timeout.
 
 **Test.** `TestAFreezeDoesNotStartATimeoutAfresh` in `internal/sandbox`, which failed without the fix. It was run on cgroup v1.
+`TestAFreezeDoesNotStartAJobsNewTimeoutAfresh` has what is left, and is expected to fail.

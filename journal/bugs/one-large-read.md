@@ -1,6 +1,6 @@
 # Siblings that each read a large file in one call are lost
 
-**Ids:** LD-4, and EC-2, which its fix caused. **Found by** the independent checks of afa1f0ce and 4825eda9.
+**Ids:** LD-4, EC-2, which its fix caused, and EE-1. **Found by** the independent checks of afa1f0ce and 4825eda9.
 
 **How it showed.** 16 siblings each read 300 MiB with one `read`, on a host of 2 GiB. Ten or eleven were lost, and the host stood still for minutes.
 
@@ -37,3 +37,7 @@ So the jump replaces the first instruction that handles the call's errors.
 **Still open.** A process that an older build or level 1 started, and code that makes the call itself, have no such stub.
 
 **Tests.** `bugs/test_large_calls_under_signals.py`: glibc 2.36, static or not, and static musl. All failed without the fix. The same program passed by hand on glibc 2.41. Its case of assembly is expected to fail.
+
+**EE-1 is open, and caused by this fix.** The check of 45178f51 found that a *failed* call still passes through four instructions of the stub, while glibc 2.36 lets a cancellation come at any time.
+A thread that polled an empty pipe skipped the cleanup that needs unwinding in 71 of 203,374 cancellations, and in none on afa1f0ce. The site has no room to test for `EINTR` before it jumps.
+The fix stays, as EC-2 was far commoner. `test_a_thread_whose_reads_fail_is_unwound_when_it_is_cancelled` is expected to fail.

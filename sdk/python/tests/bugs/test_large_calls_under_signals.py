@@ -97,3 +97,36 @@ int main() {
     box = yard.create("base")
     compile_c(box, "own", source)
     expect("its own calls", verdict(box.exec, "/own"), "whole")
+
+
+@pytest.mark.bug("EE-1", "cleanups: skipped", sometimes=True)
+def test_a_thread_whose_reads_fail_is_unwound_when_it_is_cancelled(yard):
+    source = r"""
+#include <fcntl.h>
+#include <pthread.h>
+#include <unistd.h>
+int ends[2], begun, cleaned;
+volatile int up;
+void clean(void *unused) { cleaned++; }
+void *spin(void *byte) {
+    pthread_cleanup_push(clean, 0);
+    for (up = 1;;) read(ends[0], &byte, 1);
+    pthread_cleanup_pop(0);
+}
+int main() {
+    pthread_t thread;
+    pipe2(ends, O_NONBLOCK);
+    for (long end = time(0) + 25; time(0) < end && begun == cleaned; begun++) {
+        up = 0;
+        pthread_create(&thread, 0, spin, 0);
+        while (!up) sched_yield();
+        pthread_cancel(thread);
+        pthread_join(thread, 0);
+    }
+    puts(begun == cleaned ? "all" : "skipped");
+}
+"""
+    box = yard.create("base")
+    box.write("/spin.c", source)
+    script = "gcc -w -O1 -pthread -fexceptions -D_GNU_SOURCE -o /spin /spin.c && /spin"
+    expect("cleanups", verdict(box.exec, script, timeout=100), "all")
