@@ -57,15 +57,25 @@ func packsOf(t *testing.T, c *clustertest.Cluster) (packs []string) {
 	return packs
 }
 
-// rot damages the large packs that save writes.
-func rot(t *testing.T, c *clustertest.Cluster, save func()) {
-	before := packsOf(t, c)
+// packsFrom returns the packs that save writes, by path. A late save is written again, and the copy that has lost may be collected at any moment.
+func packsFrom(t *testing.T, c *clustertest.Cluster, save func()) map[string][]byte {
+	before, packs := packsOf(t, c), map[string][]byte{}
 	save()
 	for _, path := range packsOf(t, c) {
 		if slices.Contains(before, path) {
 			continue
 		}
-		if data := must(os.ReadFile(path))(t); len(data) > 400<<10 {
+		if data, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+			packs[path] = must(data, err)(t)
+		}
+	}
+	return packs
+}
+
+// rot damages the large packs that save writes.
+func rot(t *testing.T, c *clustertest.Cluster, save func()) {
+	for path, data := range packsFrom(t, c, save) {
+		if len(data) > 400<<10 {
 			data[len(data)/4] ^= 1
 			check(t, os.WriteFile(path, data, 0o600))
 		}
@@ -102,13 +112,7 @@ func TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy(t *testing.T) {
 		first, second := must(c.Create(ctx, "base"))(t), must(c.Create(ctx, "base"))(t)
 		check(t, errors.Join(first.Write(ctx, "/b", sound), first.Write(ctx, "/a", rotten), second.Write(ctx, "/b", sound)))
 		check(t, first.Write(ctx, "/c", library()[:2<<20])) // so that its packs are not cut small
-		before := packsOf(t, c)
-		must(first.Snapshot(ctx))(t)
-		for _, path := range packsOf(t, c) {
-			if slices.Contains(before, path) {
-				continue
-			}
-			data := must(os.ReadFile(path))(t)
+		for path, data := range packsFrom(t, c, func() { must(first.Snapshot(ctx))(t) }) {
 			if at := bytes.Index(data, rotten[500<<10:][:64]); at >= 0 {
 				data[at] ^= 1
 				check(t, os.WriteFile(path, data, 0o600))

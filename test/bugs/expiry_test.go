@@ -15,9 +15,10 @@ import (
 func TestADrainedSandboxStillExpires(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	ctx := t.Context()
+	check(t, must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t).Destroy(ctx)) // a host's first start may take longer than that life
 	drained := must(c.Create(ctx, "base", client.Options{Host: "host0", TTL: 8 * time.Second}))(t)
-	control := must(c.Create(ctx, "base", client.Options{Host: "host1", TTL: 8 * time.Second}))(t)
 	must(c.Drain(ctx, client.Batch{Host: "host0"}))(t)
+	control := must(c.Create(ctx, "base", client.Options{Host: "host1", TTL: 8 * time.Second}))(t)
 	eventually(t, "the control has expired", func() bool { _, err := control.Get(ctx); return api.KindOf(err) == api.NotFound })
 	time.Sleep(16 * time.Second)
 	got := must(drained.Get(ctx))(t)

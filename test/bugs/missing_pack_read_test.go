@@ -15,8 +15,7 @@ import (
 // OP-12
 func TestReadingAFileWhosePackIsMissingIsCorrupt(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--host-cache", "256MiB")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+	ctx := t.Context()
 	box := must(c.Create(ctx, "base"))(t)
 	sh(t, box, "mkdir /dir; head -c 40M /dev/urandom >/dir/state; ln -s /moved/state /link")
 	before := packsOf(t, c)
@@ -25,6 +24,8 @@ func TestReadingAFileWhosePackIsMissingIsCorrupt(t *testing.T) {
 	check(t, c.Evict(ctx, ""))
 	check(t, os.Remove(packs[len(packs)/2]))
 	sh(t, box, "mv /dir /moved")
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
 	for _, path := range []string{"/moved/state", "/link"} {
 		if err := box.Download(ctx, path, io.Discard); api.KindOf(err) != api.Corrupt {
 			t.Errorf("reading %s gave %v", path, err)

@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -136,23 +135,11 @@ func TestNothingStartsFromWhatWasCollectedSinceABackup(t *testing.T) {
 func TestARollbackToASnapshotThatHasLostItsPacksChangesNothing(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB", "--host-cache", "256MiB")
 	ctx := t.Context()
-	packs := func() (all []string) {
-		check(t, filepath.WalkDir(filepath.Join(c.Dir, "store"), func(name string, d os.DirEntry, err error) error {
-			if err == nil && !d.IsDir() && strings.Contains(name, "/packs/") {
-				all = append(all, name)
-			}
-			return nil
-		}))
-		return all
-	}
 	source := must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t)
-	before := packs()
 	sh(t, source, "echo theirs >/data")
-	snap := must(source.Snapshot(ctx))(t)
-	for _, name := range packs() {
-		if !slices.Contains(before, name) {
-			check(t, os.Remove(name))
-		}
+	var snap *client.Snapshot
+	for path := range packsFrom(t, c, func() { snap = must(source.Snapshot(ctx))(t) }) {
+		check(t, os.RemoveAll(path))
 	}
 	box := must(c.Create(ctx, "base", client.Options{Host: "host1"}))(t)
 	sh(t, box, "echo precious >/data")

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -191,8 +192,12 @@ func TestDamageIsNamed(t *testing.T) {
 	// A small snapshot goes up as several packs at once.
 	whole := map[string][]byte{}
 	for name, isPack := range packs() {
-		if isPack && !old[name] {
-			whole[name] = must(os.ReadFile(name))(t)
+		if !isPack || old[name] {
+			continue
+		}
+		// A late save is written again, and the copy that has lost may be collected at any moment.
+		if data, err := os.ReadFile(name); !errors.Is(err, fs.ErrNotExist) {
+			whole[name] = must(data, err)(t)
 		}
 	}
 

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lockCode keeps the loaded part of an executable in the page cache, for every process that runs it, until this one ends.
+// LockCode keeps the loaded part of an executable in the page cache, for every process that runs it, until this one ends.
 // A Go thread that waits for a page cannot be preempted, so the next garbage collection stops all others until the page
 // has come. On a busy disk that takes seconds, in which the daemon stands still and interrupts every command.
-func lockCode(path string) error {
+func LockCode(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -71,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer lock.Close()
-	if err := lockCode("/proc/self/exe"); err != nil {
+	if err := LockCode("/proc/self/exe"); err != nil {
 		slog.Warn("cannot lock the host's code in memory, so a busy disk can interrupt commands", "error", err)
 	}
 

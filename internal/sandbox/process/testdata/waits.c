@@ -2,12 +2,14 @@
 #include "steps.h"
 #include <poll.h>
 
+enum { TIMEOUT = 10 }; // in seconds; each round has to be under way until the host has dealt with it
+
 static int ends[2];
 static volatile int waiter, rounds;
 
 static void *receive(void *unused) {
 	waiter = gettid();
-	for (char c; poll(&(struct pollfd){ends[0], POLLIN}, 1, 3000) == 1; rounds++) read(ends[0], &c, 1);
+	for (char c; poll(&(struct pollfd){ends[0], POLLIN}, 1, TIMEOUT * 1000) == 1; rounds++) read(ends[0], &c, 1);
 	return unused;
 }
 
@@ -40,7 +42,7 @@ static void a_later_round_case(void) {
 	await_call(SYS_restart_syscall);
 	host("pause");
 	pthread_join(thread, 0);
-	CHECK(now() - began >= 3);
+	CHECK(now() - began >= TIMEOUT);
 }
 
 MAIN(TEST(a_later_round))
