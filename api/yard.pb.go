@@ -7424,8 +7424,10 @@ type DialRequest struct {
 	HalfClose bool `protobuf:"varint,70,opt,name=half_close,json=halfClose,proto3" json:"half_close,omitempty"`
 	// In the first message: the caller's data is whole only after a message with `end`, and the program gets a reset without that.
 	// A stream that is cancelled can look like one that has ended.
-	MarksEnd      bool `protobuf:"varint,71,opt,name=marks_end,json=marksEnd,proto3" json:"marks_end,omitempty"`
-	End           bool `protobuf:"varint,72,opt,name=end,proto3" json:"end,omitempty"`
+	MarksEnd bool `protobuf:"varint,71,opt,name=marks_end,json=marksEnd,proto3" json:"marks_end,omitempty"`
+	End      bool `protobuf:"varint,72,opt,name=end,proto3" json:"end,omitempty"`
+	// A gateway sets it in the first message, to the host that it means. A successor at that address answers Moved.
+	Incarnation   string `protobuf:"bytes,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7500,6 +7502,13 @@ func (x *DialRequest) GetEnd() bool {
 		return x.End
 	}
 	return false
+}
+
+func (x *DialRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
 }
 
 // The first DialResponse is empty, and says that the port is connected.
@@ -8286,7 +8295,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.FileInfoR\aentries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xb0\x01\n" +
+	"generation\"\xd2\x01\n" +
 	"\vDialRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
@@ -8294,7 +8303,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\n" +
 	"half_close\x18F \x01(\bR\thalfClose\x12\x1b\n" +
 	"\tmarks_end\x18G \x01(\bR\bmarksEnd\x12\x10\n" +
-	"\x03end\x18H \x01(\bR\x03end\"4\n" +
+	"\x03end\x18H \x01(\bR\x03end\x12 \n" +
+	"\vincarnation\x18I \x01(\tR\vincarnation\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
 	"\x03end\x18F \x01(\bR\x03end2\x88\x12\n" +

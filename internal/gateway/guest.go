@@ -186,6 +186,8 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 		hangUp := func() { _ = host.CloseResponse() }
 		defer hangUp()
 		defer context.AfterFunc(ctx, hangUp)()
+		// A connection ends with p, and cannot be made again as other calls are. So p's successor must not take it.
+		first.Incarnation = string(p.id)
 		if err := host.Send(first); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}

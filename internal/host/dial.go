@@ -27,6 +27,9 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 	if err != nil {
 		return err
 	}
+	if req.Incarnation != "" && req.Incarnation != string(g.self.ID) {
+		return errMoved
+	}
 	_, err = g.call(ctx, req.Target, func(in *instance) error {
 		conn, err := in.Dial(ctx, req.Port)
 		if err != nil {
