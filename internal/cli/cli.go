@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -250,5 +251,5 @@ func isUnredirected(stream any) bool {
 	}
 	null, err := os.Stat(os.DevNull)
 	_, isTerminal := terminal(f)
-	return isTerminal || err != nil || os.SameFile(info, null)
+	return isTerminal || err != nil || info.Sys().(*syscall.Stat_t).Rdev == null.Sys().(*syscall.Stat_t).Rdev
 }

@@ -14,4 +14,6 @@
 | After `set -k`, a shell's next script prints our variables. | The state is loaded with the option on. | Open |
 | A shell forgets `ulimit`. | It is not saved. | Open, and now in the manual |
 
+**A bug of a fix.** The check of 45abb282 found EE-3: another node of the null device counted as input, so `exec --key` was refused. Devices are now compared by number. Only that check's script shows it.
+
 **Expected to fail:** `bugs/test_small_answers.py`.

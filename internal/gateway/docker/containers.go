@@ -32,6 +32,9 @@ const queueFor = 30 * time.Second
 
 var namePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]*$`)
 
+// idBeginning leaves out short words that could begin one of our ids, but none of Docker's, which are hexadecimal.
+var idBeginning = regexp.MustCompile(`^([0-9a-f]+|.{8,})$`)
+
 // settings are the options that a sandbox's spec has no place for.
 type settings struct {
 	Image, ImageID                        string
@@ -107,7 +110,7 @@ func (h *Handler) find(ctx context.Context, what string) (*container, error) {
 		return nil, noContainer(what)
 	}
 	found, err := h.named(ctx, what)
-	if err == nil && len(found) == 0 {
+	if err == nil && len(found) == 0 && idBeginning.MatchString(what) {
 		var res *api.ListSandboxesResponse
 		res, err = client.Call(ctx, h.yard, h.yard.Yard.ListSandboxes, &api.ListRequest{Prefix: what, Limit: 2})
 		found = h.containers(res.GetSandboxes())

@@ -209,3 +209,12 @@ def test_a_container_that_is_removed_first_gives_its_reader_all(engine):
     with Client() as yard:
         assert yard.sandbox(made.id).info().expires
         yard.sandbox(made.id).destroy()
+
+
+def test_a_missing_name_removes_no_stranger(engine):
+    """CI-16. An id has more letters than Docker's, so a word can begin one."""
+    while not (made := engine.containers.create("base", "true")).id[:5].strip("0123456789abcdef"):
+        made.remove()
+    with pytest.raises(NotFound):
+        engine.api.remove_container(made.id[:5], force=True)
+    engine.api.remove_container(made.id[:8], force=True)
