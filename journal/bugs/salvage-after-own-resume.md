@@ -13,3 +13,5 @@
 **Test.** `test_a_resume_by_labels_hides_no_lost_salvage_from_its_own_client`, in `bugs/test_repeats.py`.
 
 **Cost.** A resume by id counts as the handle's own, whoever makes it.
+
+**A bug of the fix.** The check of 45abb282 found EE-4: the handle remembered that through any later work, and so refused the salvage of the next loss once. It now forgets it at its first work, and at any loss. `test_work_after_a_resume_by_labels_can_be_salvaged` failed before.

@@ -466,9 +466,9 @@ class AsyncClient(Uncopied):
                 break
         for id, failure in failures.items():
             if isinstance(failure, SandboxLost) and (handle := self._sandboxes.get(id)):
-                handle._lost_to_batch = handle.generation
+                handle._lost_to_batch, handle._passed_loss = handle.generation, 0
                 if method == "Resume":
-                    handle._overtaken, handle._passed_loss = handle.generation, 0
+                    handle._overtaken = handle.generation
         warn((id, text) for id, outcome in done.items() for text in outcome.warnings)
         if failures:
             id, first = next(iter(failures.items()))

@@ -81,7 +81,7 @@ class AsyncSandbox(Uncopied):
         # The generation whose loss a batch has raised, and one for which a resume has, and so told what the next gives.
         self._lost_to_batch = 0
         self._overtaken = 0
-        # The generation whose loss a resume by labels has ended, until one that names this sandbox says in which way.
+        # The generation whose loss a resume by labels has ended, until one that names this sandbox, or any work.
         self._passed_loss = 0
         # The generation that this client's last pause found.
         self._paused_in = 0
@@ -388,6 +388,9 @@ class AsyncSandbox(Uncopied):
     def _observe(self, answer: Message) -> int:
         generation = int(answer.get("generation", 0))
         self.generation = self.generation or generation
+        # Work accepts this state. A renewal, which is answered with the record, does not.
+        if generation == self.generation and "state" not in answer:
+            self._passed_loss = 0
         return generation
 
     def _adopt(self, answer: Message) -> None:

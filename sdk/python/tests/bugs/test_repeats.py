@@ -93,11 +93,25 @@ async def test_a_resume_by_labels_hides_no_lost_salvage_from_its_own_client(box,
     with pytest.raises(SandboxLost):
         await box.exec("true")
     await box._client.resume(labels={"only": box.id}, salvaged=salvaged, queue=60)
+    await box.info()
     if not salvaged:
         with pytest.raises(SandboxLost, match="recovered by another call"):
             await box.resume(salvaged=True)
     await box.resume(salvaged=salvaged)
     assert (await box.exec("cat /f")).stdout == ("latest" if salvaged else "")
+
+
+async def test_work_after_a_resume_by_labels_can_be_salvaged(box, crash):
+    """EE-4."""
+    await box.update(labels={"only": box.id})
+    crash(box)
+    with pytest.raises(SandboxLost):
+        await box.exec("true")
+    await box._client.resume(labels={"only": box.id}, queue=60)
+    await box.write("/f", "later")
+    crash(box)
+    await box.resume(salvaged=True, queue=60)
+    assert await box.read("/f") == b"later"
 
 
 async def test_a_repeated_resume_reports_a_second_loss(box, crash, monkeypatch):
