@@ -36,7 +36,8 @@ type clock struct {
 // A sighting says that etcd had got no further than rev at that time.
 type sighting struct {
 	rev int64
-	at  time.Time
+	// at moves on by the time that does not count. made does not, and is zero if the sighting was another janitor's.
+	at, made time.Time
 }
 
 func newClock(members *ledger.Members, wall func() time.Time) *clock {
@@ -60,7 +61,7 @@ func (c *clock) note() {
 				c.seen[i].at = c.seen[i].at.Add(blind)
 			}
 		}
-		c.seen = append(c.seen, sighting{rev, at})
+		c.seen = append(c.seen, sighting{rev, at, at})
 	}
 	if len(c.seen) > c.thinAt {
 		c.seen = thinned(c.seen, blur)
@@ -105,7 +106,7 @@ func (c *clock) inherit(ages []ledger.Age) bool {
 	var earlier []sighting
 	for _, age := range ages {
 		if at := time.Now().Add(-age.Least); age.Rev <= c.seen[0].rev && at.Before(c.seen[0].at) {
-			earlier = append(earlier, sighting{age.Rev, at})
+			earlier = append(earlier, sighting{rev: age.Rev, at: at})
 		}
 	}
 	c.seen = append(earlier, c.seen...)
@@ -134,11 +135,11 @@ func (j *Janitor) handOnAges() func(context.Context) error {
 	inherited, fineAt := false, time.Now()
 	return func(ctx context.Context) error {
 		if inherited && j.isFirst() && !j.clock.inDoubt() {
-			if err := j.ledger.PutAges(ctx, j.refusals.discount(j.clock.ages(handedOnBlur))); err != nil || time.Since(fineAt) < fineInterval || j.clock.inDoubt() {
+			if err := j.ledger.PutAges(ctx, j.agesLessWaits(handedOnBlur)); err != nil || time.Since(fineAt) < fineInterval || j.clock.inDoubt() {
 				return err
 			}
 			fineAt = time.Now()
-			return j.ledger.PutFineAges(ctx, j.refusals.discount(j.clock.ages(blur)))
+			return j.ledger.PutFineAges(ctx, j.agesLessWaits(blur))
 		} else if inherited {
 			return nil
 		}
@@ -167,12 +168,28 @@ func (c *clock) Over(rev int64, life time.Duration, end time.Time) bool {
 func (c *clock) age(rev int64) (_ time.Duration, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// It was written no later than the first sighting that includes it.
-	after, _ := slices.BinarySearchFunc(c.seen, rev, func(s sighting, rev int64) int { return cmp.Compare(s.rev, rev) })
-	if after == len(c.seen) || c.inDoubt() {
+	first, seen := c.firstWithLocked(rev)
+	if !seen || c.inDoubt() {
 		return 0, false
 	}
-	return time.Since(c.seen[after].at) - c.blindLocked(time.Now()), true
+	return time.Since(first.at) - c.blindLocked(time.Now()), true
+}
+
+// countsFrom returns when rev's age began, or zero if that was before this janitor's time.
+func (c *clock) countsFrom(rev int64) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first, _ := c.firstWithLocked(rev)
+	return first.made
+}
+
+// firstWithLocked returns the first sighting that includes rev, which was written no later.
+func (c *clock) firstWithLocked(rev int64) (_ sighting, seen bool) {
+	i, _ := slices.BinarySearchFunc(c.seen, rev, func(s sighting, rev int64) int { return cmp.Compare(s.rev, rev) })
+	if i == len(c.seen) {
+		return sighting{}, false
+	}
+	return c.seen[i], true
 }
 
 // A restore of etcd undoes renewals, and gives its revisions anew. So all ages then begin again.

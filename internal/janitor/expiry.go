@@ -65,14 +65,14 @@ func (r *refusals) of(host ledger.IncarnationID) *ledger.Waits {
 	return cmp.Or(r.suspected[host], new(ledger.Waits))
 }
 
-// discount takes the whole cluster's waits off ages, for a janitor that has not seen them.
-func (r *refusals) discount(ages []ledger.Age) []ledger.Age {
+// agesLessWaits takes the whole cluster's waits off the clock's ages, for a janitor that has not seen them.
+func (j *Janitor) agesLessWaits(blur time.Duration) []ledger.Age {
+	r, ages := &j.refusals, j.clock.ages(blur)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
 	for i, age := range ages {
-		then := now.Add(-age.Least)
-		ages[i].Least = max(0, age.Least-r.waits.Since(then)-r.storeAway.Since(then))
+		from := j.clock.countsFrom(age.Rev)
+		ages[i].Least = max(0, age.Least-r.waits.Since(from)-r.storeAway.Since(from))
 	}
 	return ages
 }
@@ -87,7 +87,7 @@ type livesClock struct {
 func (c livesClock) Over(rev int64, life time.Duration, end time.Time) bool {
 	age, _ := c.age(rev)
 	c.refusals.mu.Lock()
-	away := c.refusals.storeAway.Since(time.Now().Add(-age))
+	away := c.refusals.storeAway.Since(c.countsFrom(rev))
 	c.refusals.mu.Unlock()
 	return age-away >= life && c.clock.Over(rev, life, end)
 }

@@ -2,10 +2,12 @@ package janitor
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
 // RF-1.
@@ -91,4 +93,42 @@ func TestAHoldKeepsTheMarksThatACopierHasListed(t *testing.T) {
 			t.Error("there was no mark")
 		}
 	})
+}
+
+// ED-1. An age leaves the outage of etcd out, and so does not say how far back to look for that of the store.
+func TestAnOutageOfEtcdHidesNoEarlierOneOfTheStore(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		store, etcd := &farSide{bucket: s.bucket}, &silenced{Store: s.etcd}
+		go newJanitor(t, etcd, store).Run(t.Context())
+		left := s.mortals("key")
+		time.Sleep(time.Minute)
+		store.cut.Store(true)
+		s.stranded.Store(true)
+		time.Sleep(2 * testLife)
+		store.cut.Store(false)
+		s.stranded.Store(false)
+		time.Sleep(10 * time.Second)
+		etcd.cut.Store(true)
+		time.Sleep(4 * testLife)
+		etcd.cut.Store(false)
+		if time.Sleep(testLife - 2*time.Minute); left() != 2 {
+			t.Errorf("%d of 2 are left", left())
+		}
+		if time.Sleep(2 * time.Minute); left() != 0 {
+			t.Error("they have outlived their time")
+		}
+	})
+}
+
+type silenced struct {
+	kv.Store
+	cut atomic.Bool
+}
+
+func (s *silenced) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
+	if s.cut.Load() {
+		<-ctx.Done()
+		return kv.Result{}, ctx.Err()
+	}
+	return s.Store.Txn(ctx, txn)
 }

@@ -9,4 +9,6 @@
 **Fix.** A janitor notes when neither it nor any host reaches the store, or that is yet to be taken over, and no life ends by that time.
 Our first form went by the janitor alone, which `TestLivesEndWhileTheJanitorCannotReachTheStore` rightly refused. It notices an outage within a probe, so a life that ends in those first seconds still does.
 
-**Test.** `TestAnOutageOfTheStoreUsesUpNoSnapshotsLife`, which failed without the fix.
+**ED-1.** The check of this fix found that an outage of etcd or the gateways hid an earlier one of the store. We had looked back by the age, which leaves such outages out. The clock now also keeps when an age really began.
+
+**Tests.** `TestAnOutageOfTheStoreUsesUpNoSnapshotsLife` and `TestAnOutageOfEtcdHidesNoEarlierOneOfTheStore`, which each failed without its fix.
