@@ -152,6 +152,9 @@ func (b *batch) allLabelled(ctx context.Context, list lister) error {
 			return err
 		}
 	}
+	if len(seen) > 0 {
+		ctx = ledger.WithWork(ctx)
+	}
 	closed := phase.Enter(ctx, phase.Etcd)
 	err := b.selection.Close(ctx)
 	if closed(); err != nil {

@@ -231,7 +231,7 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 	case present.Incarnation != "" && present.Incarnation != string(newest.id):
 		return api.Errorf(api.Unavailable, "host %s has started afresh", newest.name)
 	}
-	if _, err := g.ledger.Settle(ctx, once, &api.Answer{Incarnation: string(newest.id)}); err != nil {
+	if _, err := g.ledger.Settle(ledger.WithWork(ctx), once, &api.Answer{Incarnation: string(newest.id)}); err != nil {
 		return err
 	}
 	if len(present.Ids) == 0 {

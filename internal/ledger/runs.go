@@ -160,6 +160,9 @@ func (l *Ledger) RemoveRun(ctx context.Context, r Run) error {
 // Only the try that spends once deletes anything, and it has listed its page before.
 func (l *Ledger) DeleteSnapshots(ctx context.Context, labels map[string]string, once string) (more bool, err error) {
 	records, next, err := l.ListSnapshots(ctx, labels, "", sweepPage)
+	if len(records) > 0 {
+		ctx = WithWork(ctx)
+	}
 	if err == nil {
 		err = l.Spend(ctx, once, nil)
 	}

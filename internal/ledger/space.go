@@ -70,7 +70,7 @@ type space struct {
 	// watched says that a goroutine is measuring.
 	watched bool
 	// keys paces Spend while etcd is nearly full.
-	keys *rate.Limiter
+	keys [2]*rate.Limiter
 }
 
 // WatchSpace measures etcd until ctx ends. Without it, that is done only while records are being written, or room is short.

@@ -66,18 +66,26 @@ func (l *Ledger) Spend(ctx context.Context, once string, answer *api.Answer) err
 const (
 	// keyBytes is about what a spent key takes of etcd, with its history.
 	keyBytes = 512
-	// The last sixth of etcd's quota is kept for pauses and deletions. There, the keys that one process remembers take this part of the quota.
+	// The last sixth of etcd's quota is kept for pauses and deletions. There, the keys that one process remembers take this part of the quota, with work and again without.
 	keysShare, keysBurst = 100, 200
 )
 
+type busyKey struct{}
+
+// WithWork is for the Spend of a call that has something to pause or delete. On a nearly full etcd it waits behind none that has not.
+func WithWork(ctx context.Context) context.Context { return context.WithValue(ctx, busyKey{}, true) }
+
 func (l *Ledger) awaitRoomForKey(ctx context.Context) error {
-	s := &l.space
+	s, queue := &l.space, 0
+	if ctx.Value(busyKey{}) != nil {
+		queue = 1
+	}
 	s.mu.Lock()
 	short := l.checkSpaceLocked(-s.seen.Quota/6, rewrites)
-	if short != nil && s.keys == nil {
-		s.keys = rate.NewLimiter(rate.Limit(float64(s.seen.Quota/keysShare/keyBytes)/KeyMemory.Seconds()), keysBurst)
+	if short != nil && s.keys[queue] == nil {
+		s.keys[queue] = rate.NewLimiter(rate.Limit(float64(s.seen.Quota/keysShare/keyBytes)/KeyMemory.Seconds()), keysBurst)
 	}
-	keys := s.keys
+	keys := s.keys[queue]
 	if s.mu.Unlock(); short == nil || errors.Is(short, errNoSpace) {
 		return short
 	}

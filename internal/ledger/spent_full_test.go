@@ -24,6 +24,10 @@ func TestANearlyFullEtcdRemembersKeysAndStaysWithinItsQuota(t *testing.T) {
 				t.Fatalf("%d keys are remembered", n)
 			}
 		}
+		began := time.Now()
+		if wantErr(t, "a drain", f.Spend(WithWork(f.ctx), "drain", nil), nil); time.Since(began) > 0 { // ED-3
+			t.Errorf("it has waited for %v behind them", time.Since(began))
+		}
 		etcd.percent.Store(0)
 		time.Sleep(time.Minute)
 	})

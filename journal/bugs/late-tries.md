@@ -33,7 +33,7 @@
 | Rest | Fix | Cost |
 |---|---|---|
 | A key is remembered for 15 minutes, and a gateway could stand still for longer. | One that has stood still for five ends all its requests, and for 5 s takes none, writes nothing and calls no host (`gateway/stillness.go`). That empties its sockets. Whoever runs first after the waking notices it. | Those 5 s |
-| Above five sixths of etcd's quota, a batch by label or a call with nothing to do did without its key. | They spend it, at a pace that keeps one gateway's keys to a hundredth of the quota. At `NOSPACE` they are `Unavailable`. | There, 46 such calls a second with the stock quota, after the first 200 |
+| Above five sixths of etcd's quota, a batch by label or a call with nothing to do did without its key. | They spend it, at a pace that keeps one gateway's keys to a fiftieth of the quota. Drains, and pauses and deletions that have found something, have a queue of their own, as they waited behind the others at first (ED-3). At `NOSPACE` they are `Unavailable`. | There, 46 such calls a second with the stock quota, after the first 200 |
 | `Refused` spent no key, as its caller may send the same request again (BY-2). | Both SDKs say `repeat` in a batch, an import or a build after an undecided try. Its refusal spends the key. | One write for each refused sandbox, in a repeat only |
 
 **Limits.** The first two can lose data, and no gateway can end them.

@@ -12,6 +12,7 @@
 
 **A live replica** has the latest mark too, but keeps what is written to it. So each role gives each endpoint one small object, and looks for that at the others (`blob/agreement.go`).
 An endpoint takes no pack or mark while another, which can read the cluster's mark, has said that it lacks that object. A silent endpoint keeps its last word, so the replica is not used in the original's outage either.
+A replica that is behind lacks the original's object too, so both are refused until it has caught up. If it stopped first, that lasted for good (ED-2). Its word now lapses once the cluster has put a new mark without it, unless the other has been seen to get its writes. `TestAReplicaThatStopsWhileBehindHoldsNoWriteUpForGood` shows that.
 It costs a role one write for each endpoint and one read for each pair, once. Beside a silent endpoint its first save waits up to a second, and the rest is repeated every 5 s while it writes.
 Looking for each pack at the other endpoints would also cover an endpoint that changes, but would make every save wait for the slowest, and would forget all in an outage.
 

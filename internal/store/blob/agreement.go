@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/rand"
@@ -35,11 +36,13 @@ type agreement struct {
 	// compared is closed at the end of the first comparison in which the endpoint took its object, or else of the latest.
 	compared chan struct{}
 	tookOne  bool
+	// silentAt has the mark that the endpoint showed when another, which lacks its object, was first found silent.
+	silentAt map[*minio.Core]string
 }
 
 // agreementOf also begins a comparison, if one is due.
 func (g *guarding) agreementOf(s *s3Store, c *minio.Core) (_ *agreement, compared <-chan struct{}) {
-	known, _ := g.agreements.LoadOrStore(c, &agreement{sees: map[*minio.Core]bool{}})
+	known, _ := g.agreements.LoadOrStore(c, &agreement{sees: map[*minio.Core]bool{}, silentAt: map[*minio.Core]string{}})
 	a := known.(*agreement)
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -114,7 +117,11 @@ func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) 
 		var all sync.WaitGroup
 		for _, e := range s.endpoints.all {
 			if e.client != c {
-				all.Go(func() { g.lookForProbe(ctx, endpointView{s, e.client, g.prefix}, a) })
+				all.Go(func() {
+					if !g.lookForProbe(ctx, endpointView{s, e.client, g.prefix}, a) {
+						g.outlast(endpointView{s, c, g.prefix}, e.client, a)
+					}
+				})
 			}
 		}
 		all.Wait()
@@ -131,11 +138,11 @@ func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) 
 }
 
 // lookForProbe notes the word of another endpoint. One that is silent keeps its last, and one that fails the guard has none.
-func (g *guarding) lookForProbe(ctx context.Context, other endpointView, a *agreement) {
+func (g *guarding) lookForProbe(ctx context.Context, other endpointView, a *agreement) (answered bool) {
 	for ctx.Err() == nil {
 		_, sees, err := other.store.read(ctx, other.client, g.prefix+a.probe, 0, 1)
 		if err != nil && (!isFinal(err) || errorCode(err) != minio.NoSuchKey) || err == nil && !sees {
-			return
+			return answered
 		}
 		view := &readingView{endpointView: other}
 		if !sees {
@@ -143,27 +150,64 @@ func (g *guarding) lookForProbe(ctx context.Context, other endpointView, a *agre
 		}
 		lacks := !sees && err == nil && view.hasRead
 		a.mu.Lock()
-		if sees || lacks {
+		delete(a.silentAt, other.client)
+		if answered = true; sees || lacks {
 			a.sees[other.client] = sees
 		} else if errors.Is(err, ErrOtherStore) {
 			delete(a.sees, other.client)
 		}
 		if a.mu.Unlock(); !lacks {
-			return
+			return true
 		}
 		time.Sleep(agreementWait / 10)
 	}
+	return answered
+}
+
+// outlast drops the word of a silent endpoint that may have been a replica which was behind, once the cluster has put a new mark without it.
+// An endpoint that has been seen to get the silent one's writes is itself the replica.
+func (g *guarding) outlast(own endpointView, silent *minio.Core, a *agreement) {
+	if sees, spoke := a.wordOf(silent); sees || !spoke {
+		return
+	}
+	if theirs, ok := g.agreements.Load(silent); ok {
+		if follows, _ := theirs.(*agreement).wordOf(own.client); follows {
+			return
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), agreementWait)
+	defer cancel()
+	view := &readingView{endpointView: own}
+	if g.guard(ctx, view) != nil || !view.hasRead {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if then := a.silentAt[silent]; then == "" {
+		a.silentAt[silent] = view.asked
+	} else if then != view.asked {
+		delete(a.sees, silent)
+	}
+}
+
+func (a *agreement) wordOf(other *minio.Core) (sees, spoke bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	sees, spoke = a.sees[other]
+	return sees, spoke
 }
 
 // readingView tells an endpoint that lacks one object from one that denies them all.
 type readingView struct {
 	endpointView
 	hasRead bool
+	// asked is the first name that the guard has asked for, which is the latest mark's.
+	asked string
 }
 
 func (v *readingView) Has(ctx context.Context, name string) bool {
 	_, _, err := v.store.read(ctx, v.client, v.prefix+name, 0, 1)
-	v.hasRead = err == nil
+	v.hasRead, v.asked = err == nil, cmp.Or(v.asked, name)
 	return v.hasRead
 }
 
