@@ -17,6 +17,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/go-containerregistry/pkg/name"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
@@ -139,7 +140,9 @@ func TestMalformedCalls(t *testing.T) {
 			req := dynamicpb.NewMessage(m.Input())
 			f.fill(req)
 			if field := m.Input().Fields().ByName("reference"); m.Name() == "PullImage" && req.Has(field) {
-				req.Set(field, protoreflect.ValueOfString(registry.Listener.Addr().String()+"/"+req.Get(field).String()))
+				if _, err := name.ParseReference(req.Get(field).String()); err == nil {
+					req.Set(field, protoreflect.ValueOfString(registry.Listener.Addr().String()+"/"+req.Get(field).String()))
+				}
 			}
 			body, kind := must(proto.Marshal(req))(t), "application/proto"
 			if m.IsStreamingClient() || m.IsStreamingServer() {
