@@ -192,13 +192,14 @@ def test_a_limit_that_docker_lacks_is_no_exit_code(engine, container, script, li
     assert engine.containers.run("base", ["sh", "-c", script], detach=True, **limit).wait() == {"StatusCode": 1}
 
 
-def test_a_container_that_is_removed_first_gives_its_reader_all(engine):
-    """CW-1. These are the steps of `containers.run(remove=True)`."""
-    name, size = uuid.uuid4().hex, 30_000_000
+def test_a_container_that_is_removed_first_gives_its_reader_all(engine, yard):
+    """CW-1. These are the steps of `containers.run(remove=True)`. Buffers take up to 12 MB, and the host 32 MiB."""
+    name, size = uuid.uuid4().hex, 24_000_000
     script = f"until [ -e /go ]; do sleep 0.05; done; head -c {size} /dev/zero"
     made = engine.containers.run("base", ["sh", "-c", script], name=name, detach=True)
     pieces = made.logs(stream=True, follow=True)
-    made.exec_run(["touch", "/go"], detach=True)
+    box = yard.sandbox(made.id)
+    box.write("/go", "")  # an exec would race with the container's end
     assert made.wait()["StatusCode"] == 0
     made.remove()
     for gone in made.reload, made.remove, lambda: engine.containers.get(name):
@@ -206,9 +207,8 @@ def test_a_container_that_is_removed_first_gives_its_reader_all(engine):
             gone()
     assert made.id not in [one["Id"] for one in engine.api.containers(all=True)]
     assert sum(map(len, pieces)) == size
-    with Client() as yard:
-        assert yard.sandbox(made.id).info().expires
-        yard.sandbox(made.id).destroy()
+    assert all(left.expires for left in yard.sandboxes() if left.id == box.id)
+    box.destroy()
 
 
 def test_a_missing_name_removes_no_stranger(engine):
