@@ -181,9 +181,10 @@ func Call[Req, Res any](ctx context.Context, c *Client, method func(context.Cont
 		changes = true
 	}
 	req, tries := withKey(req), 0
-	heldSince := time.Now()
+	input, _ := any(req).(*api.InputRequest)
+	heldSince := time.Now().Add(-time.Duration(input.GetHeldUs()) * time.Microsecond)
 	err := c.retry(ctx, func(func()) (err error) {
-		if input, ok := any(req).(*api.InputRequest); ok && tries > 0 {
+		if input != nil && tries > 0 {
 			input.HeldUs = time.Since(heldSince).Microseconds()
 		}
 		res, err = method(ctx, req)

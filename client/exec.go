@@ -187,7 +187,8 @@ func (s *Sandbox) Input(ctx context.Context, command string, data []byte, thenCl
 	s.noteInput(command, sent)
 	_, err := guestCall(ctx, s, s.client.Guest.Input, &api.InputRequest{Target: s.Target(), Command: command, Data: data, Close: thenClose})
 	kind := api.KindOf(err)
-	mayHaveMissed := err == nil && thenClose || kind == api.Invalid || kind == api.Unavailable && ctx.Err() == nil // a close succeeds even after the end
+	// A close succeeds even after the end. And the exit may have left the host just before this try interrupted the command.
+	mayHaveMissed := err == nil && thenClose || kind == api.Invalid || kind == api.Interrupted || kind == api.Unavailable && ctx.Err() == nil
 	if !mayHaveMissed || time.Since(sent) < time.Second {
 		s.noteInput(command, time.Time{})
 	}

@@ -28,3 +28,12 @@
 **Still open.** A command that gets the late input and goes on is not interrupted, though a timer of its own may have fired. Nor is one whose input and end go through different handles, as in E2B's layer, or whose Docker client is the one that is held up.
 
 **Test.** `bugs/test_input_in_stalls.py`. What is open has none.
+
+## The same, if the connection is lost meanwhile
+**Ids.** CI-33. **Found by** repeating CW-5's test, in which `forkyard exec` gave 137 in 1 run of 8. The stall is as long as the Go client waits for a ping.
+
+**Cause.** Reading found two, and we do not know which it was. A retry of the input could be answered `Interrupted` just after the exit had left the host, and the client then forgot that input. And a retry of the report replaced its `held_us` with the retry's own short wait.
+
+**Fix.** Both clients remember the input then too, and a retry adds to `held_us`.
+
+**Test.** `TestHeldInputIsReportedAcrossALostConnection` forces both, and failed before. The Python client's two changes have no test of their own.

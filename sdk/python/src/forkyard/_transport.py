@@ -241,7 +241,8 @@ class Transport:
             while True:
                 tried_at = time.monotonic()
                 if is_input and held_since:  # its command may be waiting, and must not be scored for that
-                    body = json.dumps(request | {"heldUs": int((tried_at - held_since) * 1e6)}).encode()
+                    held_us = request.get("heldUs", 0) + int((tried_at - held_since) * 1e6)
+                    body = json.dumps(request | {"heldUs": held_us}).encode()
                 try:
                     with _Try(self, request) as attempt:
                         response = await attempt.post(method, "application/json", body, slow)

@@ -105,7 +105,7 @@ class AsyncCommand:
         try:
             await self._call("Input", key, **fields)
             may_have_missed = fields["close"]  # which succeeds even after the end
-        except (Invalid, Unavailable):
+        except (Invalid, Interrupted, Unavailable):  # the exit may have left just before this interrupted it
             may_have_missed = True
             raise
         finally:

@@ -24,7 +24,7 @@ def cats(pid):
 
 
 def test_input_that_a_silent_gateway_has_held_is_not_scored(cluster):
-    """CW-5. A kill stands for the commands' timers. The gateway wakes before any ping would show its silence."""
+    """CW-5. A kill stands for the commands' timers. The Go client gives up its connection just as the gateway wakes."""
     box = cluster.start().create("base")
     command = box.start(["cat", "-u"], keep_stdin=True)
     waiting = background(command.wait)
