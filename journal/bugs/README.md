@@ -27,6 +27,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Under musl, a cancellation could be lost](cancel-in-a-stub.md)
 - [A cancelled script of a shell undid all that followed it](cancelled-shell-script.md)
 - [`chmod 644` of a running program, and rarer states of files, made a save impossible to restore](cannot-reopen.md)
+- [A capacity outlived the only janitor that had it](capacity-outlives-its-janitor.md)
 - [A capture failed while the host copied a large file up](capture-during-a-fill.md)
 - [Captures took memory that the budget did not count](capture-memory.md)
 - [A capture copied what forked workers shared, got them killed, and succeeded](capture-unshares-workers.md)
@@ -40,6 +41,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [The Go client's `Conn.Close` throws away what `Write` has accepted](close-drops-written-bytes.md)
 - [A closed connection counts for as long as its server leaves it open](closed-connections-count.md)
 - [A new gateway closed all egress, and that was scored](closed-egress-scored.md)
+- [Forwarded connections that their clients have closed still count](closed-forwards-count.md)
 - [After a restore of etcd, saves were acknowledged that leant on collected packs](collected-since-the-backup.md)
 - [A collection across an outage of the store stays undecided](collection-across-an-outage.md)
 - [A collection goes on deleting after etcd is restored](collection-outlives-a-restore.md)
@@ -50,6 +52,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Compaction destroyed states that a backup of etcd held](compaction-ruins-a-backup.md)
 - [A compose file was not read as Compose reads it](compose-differences.md)
 - [The providers passed over `restart`, `tty` and some links](compose-settings-passed-over.md)
+- [A connection that was made just after a host's restart was reset](connection-tied-to-a-predecessor.md)
 - [A stall of etcd or a pause used up a trial's time](connectors-clocks-in-a-stall.md)
 - [A late answer replaces the console's open dialog](console-dialog-replaced.md)
 - [The console's errors vanish](console-errors-vanish.md)
@@ -68,12 +71,15 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [`forkyard cp` let a sandbox write elsewhere on the client's machine](cp-makes-outward-links.md)
 - [CPU clocks and limits began again](cpu-clocks.md)
 - [A gateway's restart ended a shell's turn](cut-ends-a-shells-turn.md)
+- [A forwarded connection that was cut ended cleanly](cut-forward-looks-whole.md)
 - [A forwarded connection that dies with its gateway is scored](cut-inbound-connection-is-scored.md)
+- [A cut output's hint replaced that of a limit](cut-output-hides-a-limit.md)
 - [E2B's proxy blames the port for a request that we have cut](cut-request-blames-the-port.md)
 - [A program took half of an upload to its port for the whole](cut-upload-looks-whole.md)
 - [Damage to one pack spread to strangers](damage-spreads.md)
 - [A damaged OCI layout was imported without an error](damaged-layer.md)
 - [Damaged scratch failed every later save](damaged-scratch.md)
+- [A data set that was imported lost its `dev`](data-set-loses-dev.md)
 - [A host whose disk has died stays live](dead-disk.md)
 - [Dead TCP sockets came back as something else](dead-tcp-sockets.md)
 - [Default limits were scored through Docker's API, and behind a timeout](default-limits-scored-again.md)
@@ -105,6 +111,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A drained host takes sandboxes again once its daemon starts afresh, as after a cut from etcd](drain-is-forgotten.md)
 - [`tcdrain` failed, `pread` was short, `..` led to the root, and ids came again](drains-parents-and-ids.md)
 - [A backup that was tried out beside its cluster harmed that cluster](drill-beside-the-cluster.md)
+- [A drill with its own store called the real cluster's hosts](drills-janitor-vouches-for-hosts.md)
 - [A thread that died at the wrong moment could fail a first write with `ETXTBSY`](dying-thread-fails-a-write.md)
 - [Through E2B, a sample can read ARG values](e2b-arg.md)
 - [E2B's `connect` after a preemption cuts a sandbox's life short](e2b-connect-after-a-preemption.md)
@@ -132,6 +139,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A capture that never ended wedged its pause group, `destroy` and the host's shutdown](endless-capture.md)
 - [Errors passed a sandbox's escape sequences to the terminal](errors-drive-the-terminal.md)
 - [An etcd that took no writes cost a host](etcd-without-writes.md)
+- [A host stood still while a busy disk read its own code](evicted-code.md)
 - [A pause used up the timeout of Inspect's `exec_remote`](exec-remote-timeout.md)
 - [Replacing an API key lost Docker's execs](exec-sealed-with-the-old-key.md)
 - [A `remove` that had failed landed later](failed-call-lands-later.md)
@@ -189,10 +197,13 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A verifier could not read private tests, and two compose settings were misread](harbor-tests-unreadable.md)
 - [Through E2B, Harbor scores what it should not](harbor-through-e2b.md)
 - [Harbor's own timeout after a pause was scored](harbor-timeout.md)
+- [A harness that met the default limit on output was scored](harness-output-limit-is-scored.md)
 - [A stream of events has one try's headers and another's body](headers-of-an-earlier-try.md)
 - [`/healthz` was "ok" with every janitor dead, or with etcd at its quota](health-beside-dead-janitors.md)
 - [A small writer was held for ever](held-for-ever.md)
+- [A forwarded connection that a fault holds up is scored](held-forward-is-scored.md)
 - [A held command waited with no error](held-in-silence.md)
+- [Through E2B, a held command ended half a second to a second later than the manual says](hold-asked-too-late.md)
 - [A hold for an outage of etcd is scored](hold-without-etcd-is-scored.md)
 - [A host that had served a restore drill made the real cluster lose every sandbox](host-from-a-drill.md)
 - [Neighbours used up the host's threads, and a bystander's failure was scored](host-threads.md)
@@ -220,6 +231,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A janitor that starts without `--capacity` lifts the limit for all, even after it has gone](janitor-lifts-the-capacity.md)
 - [A janitor that outlived a restore removed a live trainer's run](janitor-outlives-a-restore.md)
 - [Three small gaps of the protocol](janitor-restarts.md)
+- [A rollout can replace every janitor with one on the wrong bucket](janitors-on-a-wrong-bucket.md)
 - [A job that ended while the daemon stood still left no mark](job-ends-in-a-standstill.md)
 - [A talkative job waited a minute for a caller that could not come back](job-waits-for-a-caller.md)
 - [The tails of `keep=` are outside the host's limit on output](kept-tails.md)
@@ -260,15 +272,18 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A shared mapping kept old bytes if a `chmod` came before the first write](mapping-after-chmod.md)
 - [A shared mapping missed writes through another name](mapping-by-another-name.md)
 - [In a bucket with versions, a day's saves slow a host's restart by minutes](markers-slow-a-start.md)
+- [Marks vanish under a hold, while the store is being copied](marks-vanish-under-a-hold.md)
 - [The memory limit was not always kept](memory-limit-not-kept.md)
 - [More small differences of builds, copies and the E2B layer](more-small-differences.md)
 - [An mremap of several mappings moved some](mremap-of-several.md)
+- [`docker rm -f NAME` could remove a stranger](name-taken-for-an-id.md)
 - [Sockets name another peer or address once theirs has gone](names-of-dead-peers.md)
 - [Narrowing open egress resets connections with a listed name](narrowing-resets-listed-names.md)
 - [Neighbours use up a host's connections, and a bystander's refusals are scored](neighbours-use-up-connections.md)
 - [A nested option took a gigabyte of a gateway](nested-docker-option.md)
 - [An image's nested indexes make a gateway grow without bound](nested-indexes.md)
 - [On etcd 3.4.16 with JWT tokens, a new password shuts every role out until its token expires](new-password-on-an-early-etcd.md)
+- [A janitor's restart destroyed a sandbox whose renewals were being refused](next-janitor-forgets-refusals.md)
 - [A read never changes the access time](no-access-times.md)
 - [A failed write to a hard link prevented every capture](no-link-count.md)
 - [After a restore of an etcd with users, running hosts do not log in again, and stay dead](no-login-after-a-restore.md)
@@ -324,6 +339,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A janitor purged old versions that a restored backup needed](purge-after-a-restore.md)
 - [A queued fork is admitted without room](queued-fork-admitted.md)
 - [Status left two things out, and an import had one try](quiet-status.md)
+- [`raise-level` succeeded at a gateway that had not been upgraded](raise-level-at-an-old-gateway.md)
 - [Rare answers that differ after a restore](rare-answers-differ.md)
 - [Six rare states lost the sandbox](rare-states-never-restore.md)
 - [Reading a file whose pack was missing never returned](read-of-a-missing-pack.md)
@@ -334,12 +350,15 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A snapshot undoes the parent's `shutdown` of a connection that waits to be accepted](redial-forgets-shutdown.md)
 - [A whiteout beneath what its layer has replaced acts on other files](redundant-whiteouts.md)
 - [The create that followed an import was refused for disk that was free](refused-after-an-import.md)
+- [The command line dropped errors of its input](refused-input-is-dropped.md)
 - [A debugger keeps its sandbox from being paused](refused-pauses.md)
 - [Sandboxes expire while etcd's quota has their renewals refused](refused-renewals-use-up-lives.md)
 - [A sibling whose labels changed while it was paused could not be written again, and failed others' changes](relabelled-sibling.md)
+- [A relative timerfd of the wall clock kept a sandbox from being parked](relative-wall-clock-timerfd.md)
 - [Egress takes port 53 from a sandbox](relay-takes-port-53.md)
 - [Letting threads go was taken to be instant](release-of-threads.md)
 - [What has lost its name can come back in the wrong place](removed-names-lead-elsewhere.md)
+- [docker-py's `run(remove=True)` lost the end of the output](removed-under-its-reader.md)
 - [Lives ended while their owners were trying to renew them, and others became a day](renewals-that-could-not-land.md)
 - [A client's own repeat swallows a read's `Interrupted`](repeat-swallows-interrupted.md)
 - [A repeated fork queues behind itself](repeated-fork-queues.md)
@@ -364,11 +383,14 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Rollbacks fill etcd, and every host freezes](rollbacks-fill-etcd.md)
 - [Root's write clears a setuid bit](root-clears-setuid.md)
 - [A run left its snapshot of an older sandbox behind](run-leaves-a-snapshot.md)
+- [docker-py's `run` returns a part of the output when a gateway dies](run-returns-a-cut-log.md)
+- [`resume(salvaged=True)` gave older files after its own client's resume by labels](salvage-after-own-resume.md)
 - [A change to an inherited file with two names makes a salvage fail](salvage-and-hard-links.md)
 - [A salvage dropped the mark of a job that a fault had harmed](salvage-drops-marks.md)
 - [Keyed commands ran again on salvaged files](salvage-forgets-keys.md)
 - [A salvage was given up at the first obstacle](salvage-given-up-too-soon.md)
 - [After a salvage, `upload` follows the sandbox's own links](salvage-trusts-links.md)
+- [A saved image was imported as a root file system](saved-image-as-a-root.md)
 - [Damaged scratch ends a sandbox whose memory is in the store too](saved-memory-is-read-from-scratch.md)
 - [Saves were acknowledged by another store than the one that had been checked](saves-at-a-wrong-endpoint.md)
 - [`save_every` stopped for a job that polled its output](saves-stop-for-a-polling-job.md)
@@ -379,6 +401,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A malformed request to a service is tried again and again](service-bad-header-is-repeated.md)
 - [Requests' headers to a service fill the daemon](service-heads-fill-the-daemon.md)
 - [Processes outlived their command's timeout](session-outlives-its-timeout.md)
+- [Seven small wrong answers of the SDK and the command line](seven-small-answers.md)
 - [After a salvage a shell silently began afresh](shell-after-a-salvage.md)
 - [A shell ran in `/` once its directory had gone, and forgot attributes and options](shell-loses-its-directory.md)
 - [Any user could take over root's shell](shell-state-is-planted.md)
@@ -387,6 +410,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A host that was cut off for 4 s held up a service's answer, and that was scored](short-cut-holds-up-an-answer.md)
 - [Reads that wait for more came back short](short-reads.md)
 - [Short silences of lazyfs were overcharged, or missed](short-silence-overcharged.md)
+- [Short stalls of a gateway use up a trial's time](short-stalls-of-a-gateway.md)
 - [Our slowness ended as a timeout](short-stalls.md)
 - [A writer never gets its SIGIO, and a terminal's reader gets one too many](sigio.md)
 - [A signalfd in a shared epoll no longer wakes its process](signalfd-wakes-another.md)
@@ -408,6 +432,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Smaller ways to hurt a neighbour](smaller-holes.md)
 - [Copying a smaller library over a loaded one made a pause impossible to resume](smaller-library-never-resumes.md)
 - [verifiers' `snapshot=` dropped the limits that came with it](snapshot-drops-limits.md)
+- [A snapshot expired while the store was away](snapshot-expires-without-the-store.md)
 - [A later snapshot made our providers score a timeout that a pause had used up](snapshot-hides-a-pause.md)
 - [After a restore, a handle forked another state](snapshot-id-given-again.md)
 - [A snapshot's key gave a state that had been undone](snapshot-key-after-a-rollback.md)
@@ -437,6 +462,8 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Stubs changed the processor's flags](stubs-change-flags.md)
 - [Stubs were written into data that lies in the text](stubs-in-data.md)
 - [A transfer that was half done swallows a reset](swallowed-reset.md)
+- [A take-over let calls in before it had found compacted states](take-over-before-moves.md)
+- [A full store cannot be taken over](take-over-of-a-full-store.md)
 - [An E2B template whose start command was killed for memory was published](template-killed-for-memory.md)
 - [A script that had just been written was "Text file busy"](text-file-busy.md)
 - [A thaw could miss a thread, and nobody was told](thaw-misses-a-thread.md)
@@ -463,11 +490,15 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Input that waits for its reader is taken for an outage](unread-input-is-an-outage.md)
 - [A host whose log was not being read lost everything in an outage](unread-log.md)
 - [An unread netlink reply kept a sandbox from being paused](unread-netlink-reply.md)
+- [Go tests that hoped for their timing](unsteady-go-tests.md)
+- [Python tests that hoped for their timing](unsteady-python-tests.md)
 - [No watchdog saw a restore that never ended](unwatched-deadlock.md)
 - [`forkyard up` deleted a directory called `env`](up-deletes-env.md)
+- [Throughout the first run of `up`, an etcd that lost its data was taken for a new cluster](up-founds-twice.md)
 - [An upgrade cost every sandbox its processes](upgrade-loses-processes.md)
 - [A rollout decides what `upload` makes of the grader's tests](upload-meets-a-directory.md)
 - [A pause was acknowledged without packs that had gone with the old store](upload-outlives-its-store.md)
+- [`upload` made separate files of hard links](upload-splits-hard-links.md)
 - [An upload wrote through the links that a sandbox had left](upload-through-links.md)
 - [`upload` follows a rollout's link in a graft, or from before an upgrade](upload-trusts-old-links.md)
 - [A capture drops what follows an urgent byte on a connection that is not accepted](urgent-byte-before-accept.md)
