@@ -25,6 +25,8 @@ const (
 	hostTimeout  = 5 * time.Second
 	pauseTimeout = 5 * time.Minute
 	hostsAtOnce  = 128
+	// storeNoticed is how long a role may take to notice that the store is away.
+	storeNoticed = probeInterval + blob.ProbeTimeout
 )
 
 // refusals are the times in which etcd was so full that renewals may have been refused, and those in which calls have waited for a suspected host.
@@ -44,8 +46,8 @@ func (j *Janitor) noteRefusals(context.Context) error {
 	if j.ledger.Crowded() {
 		r.waits.Add(since)
 	}
-	if j.storeInUse.Load() || j.stranded.Load() && !slices.ContainsFunc(j.members.List(), reachesTheStore) {
-		r.storeAway.Add(since.Add(-probeInterval - blob.ProbeTimeout)) // it takes that long to notice
+	if j.storeInUse.Load() || j.stranded() && !slices.ContainsFunc(j.members.List(), reachesTheStore) {
+		r.storeAway.Add(since.Add(-storeNoticed))
 	}
 	suspected := map[ledger.IncarnationID]*ledger.Waits{}
 	for _, s := range j.members.List() {
@@ -77,19 +79,33 @@ func (j *Janitor) agesLessWaits(blur time.Duration) []ledger.Age {
 	return ages
 }
 
-// livesClock is a clock on which an outage of the store uses up no life.
-type livesClock struct {
+// snapshotsClock is a clock on which an outage of the store uses up no life. For a running sandbox its host sees to that.
+type snapshotsClock struct {
 	*clock
 	refusals *refusals
+	// storeServes is asked last, as an outage may have begun that nobody has noticed yet.
+	storeServes func() bool
+}
+
+// storeServes asks the store, or goes by the hosts if this janitor has been without it for long enough that they would know.
+func (j *Janitor) storeServes(ctx context.Context) bool {
+	if since := j.strandedSince.Load(); since != nil {
+		return time.Since(*since) > 2*storeNoticed && slices.ContainsFunc(j.members.List(), reachesTheStore)
+	}
+	return blob.Probe(ctx, j.store) == nil
 }
 
 // Over implements ledger.Clock.
-func (c livesClock) Over(rev int64, life time.Duration, end time.Time) bool {
+func (c snapshotsClock) Over(rev int64, life time.Duration, end time.Time) bool {
 	age, _ := c.age(rev)
 	c.refusals.mu.Lock()
 	away := c.refusals.storeAway.Since(c.countsFrom(rev))
 	c.refusals.mu.Unlock()
-	return age-away >= life && c.clock.Over(rev, life, end)
+	return age-away >= life && c.clock.Over(rev, life, end) && c.storeServes()
+}
+
+func (j *Janitor) expireSnapshots(ctx context.Context) error {
+	return j.ledger.ExpireSnapshots(ctx, snapshotsClock{j.clock, &j.refusals, sync.OnceValue(func() bool { return j.storeServes(ctx) })})
 }
 
 // An expiry is one round of ending what is past its time to live (ledger/expiry.go).
@@ -105,7 +121,7 @@ type expiry struct {
 // expire also reminds hosts of their tombstones.
 func (j *Janitor) expire(ctx context.Context) error {
 	e := &expiry{Janitor: j, silent: map[ledger.IncarnationID]bool{}, sleepy: map[ledger.IncarnationID][]*ledger.Sandbox{}}
-	expiryErr := j.ledger.Expire(ctx, livesClock{j.clock, &j.refusals}, func(overdue []*ledger.Sandbox) []*ledger.Sandbox { return e.judge(ctx, overdue) })
+	expiryErr := j.ledger.Expire(ctx, j.clock, func(overdue []*ledger.Sandbox) []*ledger.Sandbox { return e.judge(ctx, overdue) })
 	waiting, tombstonesErr := j.ledger.Tombstones(ctx)
 	var calls errgroup.Group
 	calls.SetLimit(hostsAtOnce)

@@ -75,8 +75,8 @@ type Janitor struct {
 	// pausing has the incarnations that are being asked to pause expired sandboxes.
 	pausing sync.Map
 	self    atomic.Pointer[ledger.Incarnation]
-	// stranded says that the store did not answer when it was last probed.
-	stranded atomic.Bool
+	// strandedSince is when the store's probes began to fail, and nil if the last did not.
+	strandedSince atomic.Pointer[time.Time]
 	// wrongStore says that the store lacked the cluster's mark when that was last read.
 	wrongStore atomic.Bool
 	// storeInUse says that the store has yet to be taken over after a restore.
@@ -163,6 +163,7 @@ func (j *Janitor) Run(parent context.Context) error {
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
 	ifFirst("expiry", expiryInterval, 0, j.expire)
+	ifFirst("snapshots' expiry", expiryInterval, 0, j.expireSnapshots)
 	ifFirst("runs", expiryInterval, 0, j.tendRuns())
 	ifFirst("tidying", tidyInterval, 0, (&tidier{ledger: j.ledger, clock: j.clock}).step)
 	atOnceIfFirst("compacting history", historyInterval, 0, (&history{ledger: j.ledger}).checkedStep)
@@ -220,7 +221,7 @@ func (j *Janitor) checkStore(ctx context.Context) error {
 }
 
 func (j *Janitor) load() *api.Load {
-	load := &api.Load{Stranded: j.stranded.Load(), StoreUnchecked: j.storeUnchecked.Load()}
+	load := &api.Load{Stranded: j.stranded(), StoreUnchecked: j.storeUnchecked.Load()}
 	if j.wrongStore.Load() {
 		load.Problems = []string{api.FailureOf(errWrongStore).Message}
 	}
@@ -240,10 +241,11 @@ func (j *Janitor) load() *api.Load {
 // probeStore notes whether the store answers. If it does not, other janitors take this one's tasks.
 func (j *Janitor) probeStore(ctx context.Context) error {
 	err := blob.Probe(ctx, j.store)
-	j.stranded.Store(err != nil)
 	if err != nil {
+		j.strandedSince.CompareAndSwap(nil, new(time.Now()))
 		return err
 	}
+	j.strandedSince.Store(nil)
 	ctx, cancel := context.WithTimeout(ctx, blob.ProbeTimeout)
 	defer cancel()
 	if j.storeUnchecked.Load() || j.wrongStore.Load() { // which may have been accepted since
@@ -252,6 +254,8 @@ func (j *Janitor) probeStore(ctx context.Context) error {
 	_, err = j.readMarks(ctx) // so that a failover need not
 	return err
 }
+
+func (j *Janitor) stranded() bool { return j.strandedSince.Load() != nil }
 
 // isFirst reports whether no live janitor comes before this one.
 func (j *Janitor) isFirst() bool {
@@ -283,7 +287,7 @@ func (j *Janitor) Healthy() error {
 		return errors.New("the janitor cannot reach etcd")
 	case j.ledger.CheckQuota() != nil:
 		return j.ledger.CheckQuota()
-	case j.stranded.Load():
+	case j.stranded():
 		return errors.New("the janitor cannot reach the store")
 	}
 	if problems := j.load().Problems; len(problems) > 0 {

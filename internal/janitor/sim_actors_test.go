@@ -416,7 +416,7 @@ func runJanitor(p *process) {
 			})
 		case n < 9:
 			p.do("tidy", func(ctx context.Context) error {
-				return errors.Join(j.expire(ctx), p.ledger.Tidy(ctx, kvtest.At(time.Now())))
+				return errors.Join(j.expire(ctx), j.expireSnapshots(ctx), p.ledger.Tidy(ctx, kvtest.At(time.Now())))
 			})
 		default:
 			// With no patience at all, to race with forks that are alive.

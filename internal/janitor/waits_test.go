@@ -46,8 +46,8 @@ func TestAnOutageOfTheStoreUsesUpNoSnapshotsLife(t *testing.T) {
 		time.Sleep(2 * testLife)
 		store.cut.Store(false)
 		s.stranded.Store(false)
-		if time.Sleep(testLife - time.Minute - 10*time.Second); left() != 2 {
-			t.Errorf("%d of 2 are left", left())
+		if time.Sleep(testLife - time.Minute - 10*time.Second); left() != 1 {
+			t.Errorf("%d are left, and not the snapshot, as this host agrees to any expiry", left())
 		}
 		if time.Sleep(time.Minute); left() != 0 {
 			t.Error("they have outlived their time")
@@ -95,6 +95,28 @@ func TestAHoldKeepsTheMarksThatACopierHasListed(t *testing.T) {
 	})
 }
 
+// ED-4. No probe has failed yet when their time comes.
+func TestALifeThatEndsJustAfterTheStoreHasGoneOutlastsTheOutage(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		store := &farSide{bucket: s.bucket}
+		go newJanitor(t, s.etcd, store).Run(t.Context())
+		time.Sleep(3 * time.Second)
+		left := s.mortals("key")
+		time.Sleep(testLife - time.Second)
+		store.cut.Store(true)
+		time.Sleep(storeNoticed)
+		s.stranded.Store(true)
+		if time.Sleep(testLife); left() != 1 {
+			t.Errorf("%d are left, and not the snapshot, as this host agrees to any expiry", left())
+		}
+		store.cut.Store(false)
+		s.stranded.Store(false)
+		if time.Sleep(time.Minute); left() != 0 {
+			t.Error("they have outlived their time")
+		}
+	})
+}
+
 // ED-1. An age leaves the outage of etcd out, and so does not say how far back to look for that of the store.
 func TestAnOutageOfEtcdHidesNoEarlierOneOfTheStore(t *testing.T) {
 	runSkewed(t, func(t *testing.T, s *skewed) {
@@ -111,8 +133,8 @@ func TestAnOutageOfEtcdHidesNoEarlierOneOfTheStore(t *testing.T) {
 		etcd.cut.Store(true)
 		time.Sleep(4 * testLife)
 		etcd.cut.Store(false)
-		if time.Sleep(testLife - 2*time.Minute); left() != 2 {
-			t.Errorf("%d of 2 are left", left())
+		if time.Sleep(testLife - 2*time.Minute); left() != 1 {
+			t.Errorf("%d are left, and not the snapshot, as this host agrees to any expiry", left())
 		}
 		if time.Sleep(2 * time.Minute); left() != 0 {
 			t.Error("they have outlived their time")

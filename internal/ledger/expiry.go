@@ -18,16 +18,12 @@ import (
 // LapsedLife is for how long a sandbox that is not running outlives its time to live.
 const LapsedLife = 24 * time.Hour
 
-// Expire deletes the snapshots whose time is up, and applies the rules above to sandboxes. It gives those that are running
+// Expire applies the rules above to sandboxes. It gives those that are running
 // and overdue to judge, a page at a time, and destroys those that it returns unless they have been renewed meanwhile.
 // A record that cannot be changed is reported, and holds up no other.
 func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox) []*Sandbox) error {
 	now := clock.Now()
-	// An index entry is written only when the end changes. One that is not on the page has just been.
-	over := func(rev int64, life time.Duration, end time.Time) bool {
-		return rev != 0 && !end.IsZero() && clock.Over(rev, life, end)
-	}
-	sandboxesErr := l.sweep(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
+	return l.sweep(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
 		records, err := l.GetSandboxes(ctx, idsUnder(suffixes(pairs, sandboxExpiryPrefix, timeLen)))
 		if err != nil {
 			return err
@@ -42,7 +38,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 			default:
 				s.renewedRev = page[sandboxExpiryPrefix+timeKey(s.Expires)+s.ID]
 			}
-			return over(s.renewedRev, s.life(), s.Expires)
+			return isOver(clock, s.renewedRev, s.life(), s.Expires)
 		}
 		var running, ended []*Sandbox
 		var lapses []Commit
@@ -66,7 +62,11 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 			return errors.Is(err, ErrFull) // it stays as it is until there is room
 		})))
 	})
-	snapshotsErr := l.sweep(ctx, due(snapshotExpiryPrefix, now).Keys(), func(pairs []kv.Pair) error {
+}
+
+// ExpireSnapshots deletes those whose time is up.
+func (l *Ledger) ExpireSnapshots(ctx context.Context, clock Clock) error {
+	return l.sweep(ctx, due(snapshotExpiryPrefix, clock.Now()).Keys(), func(pairs []kv.Pair) error {
 		records, err := getAll(ctx, l, snapshotPrefix, suffixes(pairs, snapshotExpiryPrefix, timeLen), decodeSnapshot)
 		if err != nil {
 			return err
@@ -74,13 +74,17 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 		var commits []Commit
 		page := revisions(pairs)
 		for _, s := range records {
-			if over(page[snapshotExpiryPrefix+timeKey(s.Expires)+s.ID], s.Expires.Sub(s.Created), s.Expires) {
+			if isOver(clock, page[snapshotExpiryPrefix+timeKey(s.Expires)+s.ID], s.Expires.Sub(s.Created), s.Expires) {
 				commits = append(commits, Commit{Delete: []Record{s}})
 			}
 		}
 		return unlessConflict(l.CommitEach(ctx, commits))
 	})
-	return errors.Join(sandboxesErr, snapshotsErr)
+}
+
+// isOver is given the revision of an index entry, which is written only when the end changes. One that is not on the page has just been.
+func isOver(clock Clock, rev int64, life time.Duration, end time.Time) bool {
+	return rev != 0 && !end.IsZero() && clock.Over(rev, life, end)
 }
 
 // Life returns the revision at which the life began that Expire has given to its judge, and its length.

@@ -25,7 +25,7 @@ func TestASandboxThatIsNotRunningIsKeptForADay(t *testing.T) {
 		after := func(d time.Duration, want ...bool) {
 			t.Helper()
 			time.Sleep(d)
-			wantErr(t, "expiry", f.Expire(f.ctx, kvtest.At(time.Now()), nil), nil)
+			wantErr(t, "expiry", errors.Join(f.Expire(f.ctx, kvtest.At(time.Now()), nil), f.ExpireSnapshots(f.ctx, kvtest.At(time.Now()))), nil)
 			for i, now := range must(f.GetSandboxes(f.ctx, ids(s))) {
 				if kept := now != nil && !now.Destroyed; kept != want[i] {
 					t.Errorf("sandbox %d is kept: %v", i, kept)

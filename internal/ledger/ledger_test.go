@@ -366,11 +366,11 @@ func TestPausedSandboxesDoNotExpire(t *testing.T) {
 	s[0].Incarnation, s[1].Expires = "", time.Now().Add(24*time.Hour)
 	snap := &Snapshot{ID: "s", Root: f.image.Root, Expires: time.Now().Add(time.Minute)}
 	wantErr(t, "commit", f.Commit(f.ctx, Commit{By: f.a, Put: []Record{s[0], s[1], snap}}), nil)
-	wantErr(t, "early", f.Expire(f.ctx, kvtest.At(time.Now()), allOf), nil)
+	wantErr(t, "early", errors.Join(f.Expire(f.ctx, kvtest.At(time.Now()), allOf), f.ExpireSnapshots(f.ctx, kvtest.At(time.Now()))), nil)
 	if counts := must(f.Count(f.ctx)); counts.Sandboxes != 3 || counts.Snapshots != 1 {
 		t.Fatalf("before their time: %+v", counts)
 	}
-	wantErr(t, "late", f.Expire(f.ctx, kvtest.At(time.Now().Add(12*time.Hour)), allOf), nil)
+	wantErr(t, "late", errors.Join(f.Expire(f.ctx, kvtest.At(time.Now().Add(12*time.Hour)), allOf), f.ExpireSnapshots(f.ctx, kvtest.At(time.Now().Add(12*time.Hour)))), nil)
 	if waiting := must(f.Tombstones(f.ctx)); !slices.Equal(waiting[f.a.ID], []string{s[2].ID}) {
 		t.Fatalf("tombstones: %v", waiting)
 	}

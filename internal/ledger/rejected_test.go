@@ -97,7 +97,7 @@ func TestARecordThatCannotBeChangedStopsNoOthersExpiry(t *testing.T) {
 	snap := &Snapshot{ID: "s", Root: f.image.Root, Created: time.Now(), Expires: time.Now().Add(time.Minute)}
 	wantErr(t, "the snapshot", f.Commit(f.ctx, Commit{Holders: []Record{f.image}, Put: []Record{snap}}), nil)
 	etcd.key.Store(all[0].key())
-	wantErr(t, "expiry", f.Expire(f.ctx, kvtest.At(time.Now().Add(time.Hour)), allOf), ErrInvalid)
+	wantErr(t, "expiry", errors.Join(f.Expire(f.ctx, kvtest.At(time.Now().Add(time.Hour)), allOf), f.ExpireSnapshots(f.ctx, kvtest.At(time.Now().Add(time.Hour)))), ErrInvalid)
 	_, err := f.GetSnapshot(f.ctx, snap.ID)
 	if wantErr(t, "the snapshot afterwards", err, ErrNotFound); !must(f.GetSandbox(f.ctx, all[1].ID)).Destroyed {
 		t.Error("the other sandbox has not expired")
