@@ -12,3 +12,6 @@ When the gateway then gave the predecessor up, it ended them. Other calls are ma
 **Test.** `TestAConnectionIsNotTiedToAHostsPredecessor` and `TestAConnectionThatIsMeantForAPredecessorIsTurnedAway`, which failed before. The Python test is unchanged.
 
 **Cost.** None is known.
+
+**After the fix.** A loop of crashes, resumes and connections had failed 6 runs of 6, within about ten rounds each. It then failed once in about 1,300 rounds, with the same symptom, in a run that logged no reason.
+We do not know that cause. Over 1,000 of those rounds came later, with logging, and did not show it.

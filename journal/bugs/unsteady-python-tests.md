@@ -1,7 +1,7 @@
 # Python tests that hoped for their timing
 
 **Found by** reading every Python test of CI that has a sleep, a timeout or a signal, on fa0a53cc, and by running all of them at a load of 50 to 200.
-None of those below was seen to fail. The two causes that were seen are the system's: [CI-31](evicted-code.md) and [CI-32](connection-tied-to-a-predecessor.md).
+None of those below was seen to fail. The three causes that were seen are the system's: [CI-31](evicted-code.md), [CI-32](connection-tied-to-a-predecessor.md) and [CI-33](input-held-by-an-outage.md).
 
 | Test | What it hoped for | Now | Why it is as strict |
 |---|---|---|---|
@@ -10,6 +10,8 @@ None of those below was seen to fail. The two causes that were seen are the syst
 | `test_a_leader_without_its_first_thread_keeps_its_terminal` | That the first thread exits within 0.3 s, and that a restored process dies within 0.5 s of a control-C. | It waits for both. | A lost signal leaves it waiting for longer than its command's timeout, and the status must still be 2. |
 | `test_the_repeat_of_a_read_is_interrupted_too` | That a pause and a resume use under 2 s of a `curl`'s 5. | The job gives up when the test has seen the second try. | The same request is delayed and given up, and the reads are checked as before. |
 | `test_a_remote_commands_timeout_is_scored_only_without_a_pause` | That no call takes a second while Inspect installs its server. One took 0.47 s. | The sample's timing begins after that. | The timed command, the pause and the verdicts are the same. |
+
+The control of `test_a_failed_read_is_not_scored_on_a_host_without_perf_events` had come to take any excuse. It now takes one only if the kernel has lately printed a disk's error, or its log does not reach back so far.
 
 ## Suspects that held
 - `test_default_limits.py` and the tests of CY-22 and CY-25 passed 6 repeats each, and reading found no margin in them.

@@ -1,7 +1,9 @@
 """What a sandbox meets on a machine whose settings or limits are not the usual ones."""
 
+import re
 import sys
 import threading
+import time
 
 import pytest
 
@@ -91,6 +93,12 @@ assert libc.prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(code)), 
 os.execv(sys.argv[1], sys.argv[1:])"""
 
 
+def may_have_been_muted(since):
+    """Reports whether the kernel has printed a disk's error since then, or its log no longer reaches back so far."""
+    records = re.findall(r"(?m)^<\d+>\[ *([\d.]+)\](.*)", sh("dmesg --raw | tr -cd '\\n -~'"))
+    return float(records[0][0]) > since or any(float(at) > since and " error, dev " in text for at, text in records)
+
+
 WITHOUT_LOG = "unshare", "--mount", "sh", "-c", 'mount --bind /dev/null /dev/kmsg && exec "$@"', "sh"
 SCORED = pytest.mark.bug("RS-3", r"while the disk fails: .*Input/output error \[exit 1\]", sometimes=True)
 
@@ -100,14 +108,15 @@ def test_a_failed_read_is_not_scored_on_a_host_without_perf_events(cluster, wrap
     """If write-back meets the fault too, the sandbox is lost, which is not scored."""
     read = "dd if=/data of=/dev/null bs=1M iflag=direct status=none"
     volume = cluster.volume("host1", 6000)
-    yard = cluster.start(memory="1GiB")
+    yard, began = cluster.start(memory="1GiB"), time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
     cluster.add_host(wrapper=[*wrapper, sys.executable, "-c", PYTHON + WITHOUT_PERF])
     box = yard.create("base", host="host1")
 
     def is_scored():
         """The log is the machine's: nothing is scored for 5 s after ten errors of any of its disks."""
         got = verdict(box.exec, "head -c 8M /dev/urandom >/data; " + read)
-        control(got in ("", "excused"), True)
+        if got != "excused" or not may_have_been_muted(since=began - 10):
+            control(got, "")
         return got == ""
 
     until(is_scored, "a quiet log", seconds=120, every=1)
