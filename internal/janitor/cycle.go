@@ -16,7 +16,7 @@ var errStoreAway = errors.New("the store does not answer")
 // out an outage of the store: what is left only saves space, and is also done in the background.
 func (j *Janitor) Collect(ctx context.Context, _ *api.CollectRequest) (*api.CollectResponse, error) {
 	// A record that etcd will not change is a problem in the status, and no reason to keep others' garbage.
-	if err := errors.Join(j.expire(ctx), j.ledger.Tidy(ctx, j.clock)); err != nil && !errors.Is(err, ledger.ErrInvalid) {
+	if err := errors.Join(j.expire(ctx), j.expireSnapshots(ctx), j.ledger.Tidy(ctx, j.clock)); err != nil && !errors.Is(err, ledger.ErrInvalid) {
 		return nil, err
 	}
 	// Collecting first makes room for compaction, and shows that the store is ours.

@@ -2,6 +2,7 @@ package janitor
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -153,4 +154,18 @@ func (s *silenced) Txn(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 		return kv.Result{}, ctx.Err()
 	}
 	return s.Store.Txn(ctx, txn)
+}
+
+func TestACollectionFirstDeletesSnapshotsWhoseTimeIsUp(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		j, left := newJanitor(t, s.etcd, s.bucket), s.mortals("key")
+		tick := j.tick()
+		for began := time.Now(); time.Since(began) < testLife+time.Minute; time.Sleep(time.Second) {
+			check(t, errors.Join(j.members.Refresh(t.Context()), tick(t.Context())))
+		}
+		check(t, j.renew(t.Context()))
+		if must(j.Collect(t.Context(), nil)); left() != 0 {
+			t.Errorf("%d are left", left())
+		}
+	})
 }
