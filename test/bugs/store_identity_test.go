@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -260,7 +261,15 @@ func TestNoSaveIsAcknowledgedAtALiveReplica(t *testing.T) {
 	s, store, replica := newSite(t), newBucket(), newBucket()
 	right, wrong := store.listen(t), replica.listen(t)
 	defer s.shutDown()
+	// A comparison may run out of time. The host asks for the replica's object again only once it has noted that the bucket lacks it.
+	var asked sync.Map
+	var compared atomic.Bool
 	right.fault.Store(new(func(w http.ResponseWriter, r *http.Request, real http.Handler) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/write-probe-") {
+			if _, again := asked.LoadOrStore(r.URL.Path, true); again {
+				compared.Store(true)
+			}
+		}
 		if body, err := io.ReadAll(r.Body); err == nil {
 			copied := r.Clone(r.Context())
 			copied.Body, r.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body))
@@ -271,15 +280,21 @@ func TestNoSaveIsAcknowledgedAtALiveReplica(t *testing.T) {
 	wrong.fault.Store(new(func(w http.ResponseWriter, r *http.Request, real http.Handler) {
 		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/ask/") { // as luck may have it
 			(*right.fault.Load())(w, r, store)
+		} else if putsPack(r) && !compared.Load() {
+			http.Error(w, "not yet", http.StatusBadGateway)
 		} else {
 			real.ServeHTTP(w, r)
 		}
 	}))
 	s.startOn(right.url, strings.Replace(right.url, "/bucket", ","+must(url.Parse(wrong.url))(t).Host+"/bucket", 1))
 	box := s.withState("")
-	for range 12 { // each goes to an endpoint at random
+	save := func() {
 		check(t, box.Write(t.Context(), "/state", []byte(rand.Text())))
 		must(box.Snapshot(t.Context()))(t)
+	}
+	eventually(t, "the host has compared its endpoints", func() bool { save(); return compared.Load() })
+	for range 12 { // each goes to an endpoint at random
+		save()
 	}
 	must(s.run("fsck"))(t)
 }
