@@ -3,12 +3,13 @@
 **Found by** a search of fa0a53cc for tests that fail now and then. None was the product's fault.
 
 **Method.** We read every Go test that is new since afa1f0ce, and ran the suites on five cores, two to four at a time. Unit tests also ran while their process was stopped for up to 1.2 s every second or so.
-Tests of sandboxes and clusters also ran on a disk that all but stopped for 1 to 3 s every few seconds. Only that disk made any test fail.
+Tests of sandboxes and clusters also ran on a disk that all but stopped for 1 to 3 s every few seconds. The stops of a process made none fail.
 
 | Test | Cause | Now |
 |---|---|---|
 | `TestGoodBytesAreNotGivenUpForAStrangersDamagedCopy` | Seen once. A late save is written again, and the copy that lost was collected between the test's listing and its read. | It passes over a pack that has gone. |
 | `TestDamageIsNamed`, `TestARollbackToASnapshotThatHasLostItsPacksChangesNothing` | The same, by reading. | The same. |
+| `TestHostileSandboxes/NoPortServesStrangers` | Seen once, on the real disk. It asks every port of the tests' network, and met the empty registry that `TestMalformedCalls` had just been given. | That registry turns away all but its own paths. This test is unchanged. |
 | All of `internal/sandbox` | By reading: the test's process is a daemon with no warden, so [its code could be evicted](evicted-code.md). | It is locked as a host's is. |
 | `TestAFreezeDoesNotStartATimeoutAfresh` | By reading: the meter looks at a job once a second, and the freeze came after 1.5 s. | It comes after 5 s. As before, each freeze may cost the wait 0.5 s. |
 | `TestAWaitDoesNotEndWithTheDeadlineOfAnEarlierOne` | By reading: a stop and 0.7 s had to fit in a `poll` of 3 s, or the program hung. | The `poll` is of 10 s, and must last them all. |

@@ -123,7 +123,13 @@ conn = listener.accept()[0]; conn.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + conn.recv
 func TestMalformedCalls(t *testing.T) {
 	t.Parallel()
 	// Some of the strings are names on Docker Hub, whose absence is no fault of a caller's. So pulls go to an empty registry.
-	registry := httptest.NewServer(http.NotFoundHandler())
+	registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/v2/") {
+			http.NotFound(w, r)
+		} else { // NoPortServesStrangers may be running, and asks every port of the tests' network
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
 	t.Cleanup(registry.Close)
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB", "--allow-registry", registry.URL)
 	box, bystander := create(t, c, nil), create(t, c, nil)
