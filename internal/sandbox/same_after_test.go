@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
 
 // RT-1.
@@ -41,12 +40,10 @@ func TestAFreezeDoesNotStartATimeoutAfresh(t *testing.T) {
 		return ms
 	}
 	equal(t, left(), whole)
-	// Only a wait that the meter has seen is covered, and it looks at a job once in an interval.
-	const gap, slack = stall.JobInterval + 4*time.Second, 500 * time.Millisecond
 	for round := 1; round <= 2; round++ {
-		time.Sleep(gap)
+		time.Sleep(1500 * time.Millisecond)
 		y.fence(t, func() {})
-		if ms := left(); ms > whole-round*int((gap-slack).Milliseconds()) {
+		if ms := left(); ms > whole-round*1000 {
 			t.Fatalf("after freeze %d, %d ms are left", round, ms)
 		}
 	}

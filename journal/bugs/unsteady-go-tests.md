@@ -11,7 +11,6 @@ Tests of sandboxes and clusters also ran on a disk that all but stopped for 1 to
 | `TestDamageIsNamed`, `TestARollbackToASnapshotThatHasLostItsPacksChangesNothing` | The same, by reading. | The same. |
 | `TestHostileSandboxes/NoPortServesStrangers` | Seen once, on the real disk. It asks every port of the tests' network, and met the empty registry that `TestMalformedCalls` had just been given. | That registry turns away all but its own paths. This test is unchanged. |
 | All of `internal/sandbox` | By reading: the test's process is a daemon with no warden, so [its code could be evicted](evicted-code.md). | It is locked as a host's is. |
-| `TestAFreezeDoesNotStartATimeoutAfresh` | By reading: the meter looks at a job once a second, and the freeze came after 1.5 s. | It comes after 5 s. As before, each freeze may cost the wait 0.5 s. |
 | `TestAWaitDoesNotEndWithTheDeadlineOfAnEarlierOne` | By reading: a stop and 0.7 s had to fit in a `poll` of 3 s, or the program hung. | The `poll` is of 10 s, and must last them all. |
 | `TestADrainedSandboxStillExpires` | By reading: two hosts' first starts had to fit in a life of 8 s. | Nothing comes between the create and the drain. |
 | `TestReadingAFileWhosePackIsMissingIsCorrupt` | By reading: the minute for its reads also covered a save of 40 MiB. | It starts with the reads. |
@@ -22,3 +21,5 @@ That the gateway's tests hang if their one early renewal comes too soon: their h
 **Still there.** A store in a directory is read past the page cache. So if the machine's disk answers no read for over a second while a command loads its files, that command is rightly `Interrupted`, and its test fails.
 On the stopping disk that failed `TestAWedgedHostStartsAfresh`, `TestLossIsExplicit`, `TestLifecycle` and `TestAResumeGoesElsewhereWhenItsHostRefuses`, and any test of a cluster could meet it.
 To accept such an interruption would hide false ones, so they are unchanged. On the real disk, beside up to 700 MB/s of writes, the slowest of about 10,000 small syncs took 0.45 s.
+
+`TestAFreezeDoesNotStartATimeoutAfresh` freezes 1.5 s into a wait that the meter looks for once a second. A longer gap was less strict, by an independent review, and was taken back. It was never seen to fail.
