@@ -8,4 +8,6 @@ The test's request arrives 0.35 s late, which left as little as 0.15 s before th
 
 **Fix.** The gateway looks for a hold beside its question. The same 60 calls end after 3.50 to 3.60 s. It costs one more read of etcd for a command that comes within 1.5 s of its timeout.
 
-**Test.** That test now also wants the hold to be named as the reason, which failed every time without the fix.
+That look needs etcd, and with etcd stopped for 1.5 s the test failed again. So if the command has not even started, a quarter of a second without an answer counts as a hold. Such a command might still have finished in its last second.
+
+**Test.** That test now also wants the hold to be named as the reason, and has a case with etcd stopped. Each failed without its part of the fix.

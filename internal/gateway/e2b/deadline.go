@@ -135,8 +135,8 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 		var looking sync.WaitGroup
 		defer looking.Wait()
 		looking.Go(func() {
-			if g.isHeld(asking) {
-				interrupt("its sandbox is paused with a hold")
+			if excuse := g.excuseIfHeld(asking, f, brief); excuse != "" {
+				interrupt(excuse)
 			}
 		})
 		if brief {
@@ -180,7 +180,18 @@ func (g *guest) excuse(ctx context.Context, f *following) string {
 	return "it has not started, is paused, or its host does not answer"
 }
 
-func (g *guest) isHeld(ctx context.Context) bool {
-	box, err := g.yard.Sandbox(g.box.ID).Get(ctx)
-	return err == nil && box.OnHold
+// excuseIfHeld does not wait long for etcd if the command has lost a second already, by not starting.
+func (g *guest) excuseIfHeld(ctx context.Context, f *following, brief bool) string {
+	patient, cancel := ctx, func() {}
+	if !brief && f.delay.Load() == 0 {
+		patient, cancel = context.WithTimeout(ctx, abortAhead)
+	}
+	defer cancel()
+	switch box, err := g.yard.Sandbox(g.box.ID).Get(patient); {
+	case err == nil && box.OnHold:
+		return "its sandbox is paused with a hold"
+	case err != nil && patient.Err() != nil && ctx.Err() == nil && f.delay.Load() == 0:
+		return "it has not started, and its sandbox may be paused with a hold"
+	}
+	return ""
 }
