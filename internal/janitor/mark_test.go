@@ -3,6 +3,7 @@ package janitor
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -36,4 +37,18 @@ func TestAnotherCollectionDoesNotMakeTheStoreLookWrong(t *testing.T) {
 	store.meanwhile = func() { must(y.Collect(y.ctx, nil)) }
 	_, err := y.Collect(y.ctx, nil)
 	check(t, err)
+}
+
+// CI-52.
+func TestWhatAComparisonOfEndpointsHasLeftIsSwept(t *testing.T) {
+	runSkewed(t, func(t *testing.T, s *skewed) {
+		s.startJanitor()
+		check(t, s.bucket.Put(t.Context(), blob.ComparisonsPrefix+"left", nil))
+		time.Sleep(10 * time.Minute)
+		check(t, s.bucket.Put(t.Context(), blob.ComparisonsPrefix+"wanted", nil))
+		time.Sleep(2 * historyInterval)
+		if names := s.bucket.names(blob.ComparisonsPrefix); len(names) != 1 || names[0] != blob.ComparisonsPrefix+"wanted" {
+			t.Errorf("there are %q", names)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package janitor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
 // A lastTerm is that of a member that has been seen dead, at one beat.
@@ -86,13 +88,13 @@ func (j *Janitor) revoke(ctx context.Context, ids []ledger.IncarnationID, revoke
 	return ledger.Revoke(ctx, j.store, ids, revoked)
 }
 
-// sweepTerms returns a task that removes from the store what hosts that have gone have left of their terms.
+// sweepTerms returns a task that removes from the store what hosts that have gone have left of their terms, and any role of its comparisons.
 func (j *Janitor) sweepTerms() func(context.Context) error {
 	sweeper := &ledger.TermSweeper{Ledger: j.ledger, Store: j.store}
 	return func(ctx context.Context) error {
 		if !j.markSeen.Load() {
 			return nil
 		}
-		return sweeper.Sweep(ctx)
+		return errors.Join(sweeper.Sweep(ctx), blob.SweepComparisons(ctx, j.store))
 	}
 }

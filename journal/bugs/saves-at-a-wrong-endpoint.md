@@ -24,3 +24,6 @@ Looking for each pack at the other endpoints would also cover an endpoint that c
   A whole cure confirms each witness in etcd before its save is answered, which is a second write for every save, and a new protocol.
 
 **Test.** `TestNoSaveIsAcknowledgedAtAnEndpointOfAnotherStore`, `TestNoSaveIsAcknowledgedAtALiveReplica`, `TestAJanitorPutsNoMarkAtAnEndpointOfAnotherStore` and `TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore`. Each failed without the fix. The check's own script was not kept, and so was not rerun.
+
+**CI-52, which the comparison caused.** In CI of 23483869, `TestSchedule` and `TestMainJobUnderTheSchedule` found 38 and 190 bytes left in the bucket: the objects of comparisons that a fault had cut short, which nothing deleted.
+They are now empty and under `comparisons/`, and a janitor deletes them after ten minutes (`TestWhatAComparisonOfEndpointsHasLeftIsSwept`, never seen to fail). Those two tests are unchanged, and count only bytes.

@@ -265,7 +265,7 @@ func TestNoSaveIsAcknowledgedAtALiveReplica(t *testing.T) {
 	var asked sync.Map
 	var compared atomic.Bool
 	right.fault.Store(new(func(w http.ResponseWriter, r *http.Request, real http.Handler) {
-		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/write-probe-") {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/comparisons/") {
 			if _, again := asked.LoadOrStore(r.URL.Path, true); again {
 				compared.Store(true)
 			}

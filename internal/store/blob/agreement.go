@@ -22,7 +22,22 @@ const (
 	agreementWait = time.Second
 	// agreementRest lies between the comparisons that have left something open.
 	agreementRest = 5 * time.Second
+	// ComparisonsPrefix has their objects, which are empty. One that is still wanted is written again within comparisonLife.
+	ComparisonsPrefix = "comparisons/"
+	comparisonLife    = 10 * time.Minute
 )
+
+// SweepComparisons deletes the objects that roles have left there, as when one died or lost its endpoint in the middle of a comparison.
+func SweepComparisons(ctx context.Context, store Store) error {
+	var stale []string
+	err := store.List(ctx, ComparisonsPrefix, func(info Info) error {
+		if time.Since(info.Modified) > comparisonLife {
+			stale = append(stale, info.Name)
+		}
+		return nil
+	})
+	return errors.Join(err, DeleteAll(ctx, store, stale))
+}
 
 // An agreement is what the other endpoints have said of one's writes.
 type agreement struct {
@@ -108,10 +123,9 @@ func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) 
 	ctx, cancel := context.WithTimeout(context.Background(), agreementWait)
 	defer cancel()
 	if a.probe == "" {
-		a.probe = "write-probe-" + rand.Text()
+		a.probe = ComparisonsPrefix + rand.Text()
 	}
-	data := []byte(a.probe)
-	sum, lent, name := md5.Sum(data), lend(data), g.prefix+a.probe
+	sum, lent, name := md5.Sum(nil), lend(nil), g.prefix+a.probe
 	defer lent.end()
 	if took = s.tryPut(ctx, c, name, lent, sum[:], s.isExpress) == nil; took {
 		var all sync.WaitGroup
@@ -131,7 +145,7 @@ func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) 
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), ProbeTimeout)
 			defer cancel()
-			_ = c.RemoveObject(ctx, s.bucket, name, minio.RemoveObjectOptions{}) // or else a few bytes stay
+			_ = c.RemoveObject(ctx, s.bucket, name, minio.RemoveObjectOptions{}) // or else SweepComparisons does
 		}()
 	}
 	return took
