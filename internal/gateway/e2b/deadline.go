@@ -25,14 +25,20 @@ const (
 	sharingShare = 10
 )
 
-// lastWords is how long a gateway that stops gives the streams of commands to say so. To the SDKs a cut one is a timeout.
-const lastWords = time.Second
+// A gateway that stops lets the streams of commands say so, as to the SDKs a cut one is a timeout. Their handlers may first
+// have to end a trial's sandbox, for which they have lastDeeds. What they have written then has lastWords to leave.
+const lastDeeds, lastWords = 10 * time.Second, time.Second
 
 // Stop ends the streams of commands. It comes before the end of the Handler's life, and of its connections.
 func (h *Handler) Stop() {
-	if h.stop(); h.guarded.Load() > 0 {
-		time.Sleep(lastWords)
+	before := h.guarded.Load()
+	if h.stop(); before+h.guarded.Load() == 0 {
+		return
 	}
+	for began := time.Now(); h.guarded.Load() > 0 && time.Since(began) < lastDeeds; {
+		time.Sleep(lastWords / 50)
+	}
+	time.Sleep(lastWords)
 }
 
 // withCommandDeadline starts a command's timeout at once. Connect would start it only after our look at the sandbox.
@@ -104,13 +110,12 @@ func (f *following) timed(out client.Output) client.Output {
 func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Context, context.CancelFunc) {
 	guarded, abort := context.WithCancelCause(ctx)
 	g.guarded.Add(1)
+	context.AfterFunc(ctx, func() { g.guarded.Add(-1) }) // ctx is the request's, and so outlasts the answer
 	unbind := context.AfterFunc(g.stopping, func() {
 		abort(api.Errorf(api.Interrupted, "the command was interrupted: its gateway is stopping"))
 	})
 	end := func() {
-		if unbind() {
-			g.guarded.Add(-1)
-		}
+		unbind()
 		abort(nil)
 	}
 	deadline, bounded := ctx.Deadline()
