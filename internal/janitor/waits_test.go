@@ -47,8 +47,8 @@ func TestAnOutageOfTheStoreUsesUpNoSnapshotsLife(t *testing.T) {
 		time.Sleep(2 * testLife)
 		store.cut.Store(false)
 		s.stranded.Store(false)
-		if time.Sleep(testLife - time.Minute - 10*time.Second); left() != 1 {
-			t.Errorf("%d are left, and not the snapshot, as this host agrees to any expiry", left())
+		if time.Sleep(testLife - time.Minute - 10*time.Second); !s.hasSnapshot("key") {
+			t.Error("the snapshot has expired")
 		}
 		if time.Sleep(time.Minute); left() != 0 {
 			t.Error("they have outlived their time")
@@ -107,8 +107,8 @@ func TestALifeThatEndsJustAfterTheStoreHasGoneOutlastsTheOutage(t *testing.T) {
 		store.cut.Store(true)
 		time.Sleep(storeNoticed)
 		s.stranded.Store(true)
-		if time.Sleep(testLife); left() != 1 {
-			t.Errorf("%d are left, and not the snapshot, as this host agrees to any expiry", left())
+		if time.Sleep(testLife); !s.hasSnapshot("key") {
+			t.Error("the snapshot has expired")
 		}
 		store.cut.Store(false)
 		s.stranded.Store(false)
@@ -134,8 +134,8 @@ func TestAnOutageOfEtcdHidesNoEarlierOneOfTheStore(t *testing.T) {
 		etcd.cut.Store(true)
 		time.Sleep(4 * testLife)
 		etcd.cut.Store(false)
-		if time.Sleep(testLife - 2*time.Minute); left() != 1 {
-			t.Errorf("%d are left, and not the snapshot, as this host agrees to any expiry", left())
+		if time.Sleep(testLife - 2*time.Minute); !s.hasSnapshot("key") {
+			t.Error("the snapshot has expired")
 		}
 		if time.Sleep(2 * time.Minute); left() != 0 {
 			t.Error("they have outlived their time")
@@ -168,4 +168,10 @@ func TestACollectionFirstDeletesSnapshotsWhoseTimeIsUp(t *testing.T) {
 			t.Errorf("%d are left", left())
 		}
 	})
+}
+
+// hasSnapshot is of those that mortals makes.
+func (s *skewed) hasSnapshot(key string) bool {
+	_, err := s.ledger.GetSnapshot(s.t.Context(), ledger.DeriveID(key))
+	return err == nil
 }

@@ -453,6 +453,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A daemon that stood still for 7 s was killed](stopped-daemon.md)
 - [A restore killed a stopped process whose group had a zombie](stopped-job-killed.md)
 - [A stopped terminal or a full listen queue kept a sandbox from being paused](stopped-terminal-full-queue.md)
+- [A gateway that stopped could cut an E2B command's stream before it had said why](stopping-gateway-cuts-its-last-words.md)
 - [A stopping host killed processes for a full disk, or a store that refused some reads](stopping-host-blames-the-sandbox.md)
 - [A running host saved into a store that the cluster had left, and `fsck` of a wrong store called everything missing](store-moved-under-a-host.md)
 - [A sandbox expires while its resume or its save waits for the store](store-outage-uses-up-lives.md)

@@ -1,7 +1,9 @@
-"""E2B's SDK starts to time a command before the gateway has heard of it."""
+"""A gateway has little time in which to tell E2B's SDK that a command was interrupted."""
 
 import asyncio
 import contextlib
+import os
+import signal
 import time
 from pathlib import Path
 
@@ -40,3 +42,17 @@ async def test_a_held_command_that_arrives_late_is_no_timeout(cluster, yard, mon
             ):
                 await command
     assert delayed and not isinstance(caught.value, e2b.TimeoutException)
+
+
+def test_a_gateway_that_stops_beside_a_slow_etcd_says_so(cluster, second_gateway):
+    """CI-53. It ends the trial's sandbox before it answers, which needs etcd."""
+    with e2b.Sandbox.create(sandbox_url=second_gateway, metadata={"created_by": "inspect-ai"}) as sandbox:
+        command = sandbox.commands.run("sleep 99", background=True)
+        address = second_gateway.removeprefix("http://").encode()
+        children = [pid for task in Path("/proc/self/task").glob("*/children") for pid in task.read_text().split()]
+        (gateway,) = [pid for pid in children if address in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")]
+        with stopped(pid_of_etcd(cluster)):
+            os.kill(int(gateway), signal.SIGTERM)
+            time.sleep(1.5)
+        with pytest.raises(e2b.SandboxException, match="was interrupted"):
+            command.wait()
