@@ -378,6 +378,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Resumes gave a wrong answer about salvaged files](resumes-that-hide-a-loss.md)
 - [Hosts' retries kept a busy store saturated](retries-saturate-a-busy-store.md)
 - [A rollback that failed threw the sandbox's state away](rollback-after-files-alone.md)
+- [A rollback that cannot restore beside egress has thrown the state away](rollback-beside-egress.md)
 - [A repeated rollback hid a later loss](rollback-repeated-by-its-own-handle.md)
 - [A rollback to a descendant's snapshot forgot keys](rollback-to-a-descendant.md)
 - [Rollbacks fill etcd, and every host freezes](rollbacks-fill-etcd.md)
