@@ -147,6 +147,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A resume that failed left a lost sandbox paused](failed-resume-hides-a-loss.md)
 - [A host's failing disk was scored](failing-disk.md)
 - [Failover is late after an outage of etcd](failover-after-outage.md)
+- [A failover can take over 20 s if a storage node goes silent during it](failover-beside-a-silent-node.md)
 - [Failover is late beside an etcd that is slow and stalls](failover-beside-a-stalled-etcd.md)
 - [Failover takes minutes beside a slow etcd](failover-beside-slow-etcd.md)
 - [On a busy machine the daemon blamed lazyfs for a wait of its own](false-silence.md)
@@ -299,6 +300,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [Siblings that each write a large file in one call are lost](one-large-write.md)
 - [A connection that waits to be accepted takes its listener's later options](options-of-waiting-connections.md)
 - [Ready events and waiting threads change their order](order-of-events-and-waiters.md)
+- [After a janitor's restart, an outage of the store lengthens a sandbox's life twice](outage-counted-twice.md)
 - [An outage that used up an agent's time was scored](outage-uses-up-agents-time.md)
 - [An outage of etcd destroyed sandboxes whose owners were renewing them](outage-uses-up-lives.md)
 - [Outages counted towards a life](outages-that-counted.md)

@@ -30,3 +30,4 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Further checks of afa1f0ce, and of the first fixes](check-of-afa1f0ce.md)
 - [Checks of 81adfa8a](check-of-81adfa8a.md)
 - [Checks of 3375b683, and of the fixes that followed](check-of-3375b683.md)
+- [Checks of fa0a53cc, of the fixes that followed, and of the final code](check-of-fa0a53cc.md)
