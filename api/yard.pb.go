@@ -1307,8 +1307,10 @@ type Usage struct {
 	// As in the Outcome of its last resume, which a call may have caused.
 	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Since its fork: the processes killed at its limit on memory, and the forks refused at that on processes.
-	OomKills      uint64 `protobuf:"varint,180,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
-	RefusedForks  uint64 `protobuf:"varint,181,opt,name=refused_forks,json=refusedForks,proto3" json:"refused_forks,omitempty"`
+	OomKills     uint64 `protobuf:"varint,180,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
+	RefusedForks uint64 `protobuf:"varint,181,opt,name=refused_forks,json=refusedForks,proto3" json:"refused_forks,omitempty"`
+	// The most that disk_bytes has been since its fork, as far as its host has sampled it.
+	PeakDiskBytes uint64 `protobuf:"varint,200,opt,name=peak_disk_bytes,json=peakDiskBytes,proto3" json:"peak_disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1404,13 @@ func (x *Usage) GetOomKills() uint64 {
 func (x *Usage) GetRefusedForks() uint64 {
 	if x != nil {
 		return x.RefusedForks
+	}
+	return 0
+}
+
+func (x *Usage) GetPeakDiskBytes() uint64 {
+	if x != nil {
+		return x.PeakDiskBytes
 	}
 	return 0
 }
@@ -4898,8 +4907,12 @@ func (x *FsckResponse) GetAwaitsTakeOver() bool {
 }
 
 type GuestResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For Input: how long the host had the call, for example while the command was not reading. The rest of the call's time was spent on the way.
+	HandledUs *int64 `protobuf:"varint,200,opt,name=handled_us,json=handledUs,proto3,oneof" json:"handled_us,omitempty"`
+	// For an Input with delayed_us whose command has ended: this replaces Exit.stalled, and may say that the command is interrupted.
+	Stalled       *Stalled `protobuf:"bytes,201,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4939,6 +4952,20 @@ func (x *GuestResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *GuestResponse) GetHandledUs() int64 {
+	if x != nil && x.HandledUs != nil {
+		return *x.HandledUs
+	}
+	return 0
+}
+
+func (x *GuestResponse) GetStalled() *Stalled {
+	if x != nil {
+		return x.Stalled
+	}
+	return nil
 }
 
 type ExecRequest struct {
@@ -4998,7 +5025,12 @@ type ExecRequest struct {
 	// Off, as a random key needs no check. Turn it on for a key that a program could use twice by mistake. See journal/trainer-sdk.md.
 	CheckKey bool `protobuf:"varint,152,opt,name=check_key,json=checkKey,proto3" json:"check_key,omitempty"`
 	// A gateway sets this, except in its own retries, which leave `stdin` out.
-	HasItsStdin   bool `protobuf:"varint,170,opt,name=has_its_stdin,json=hasItsStdin,proto3" json:"has_its_stdin,omitempty"`
+	HasItsStdin bool `protobuf:"varint,170,opt,name=has_its_stdin,json=hasItsStdin,proto3" json:"has_its_stdin,omitempty"`
+	// A bound on Stalled.since_start_us. A command that loses more is INTERRUPTED, whatever its exit code. While it runs, its sandbox has a
+	// higher CPU weight. The bound is the larger of max_lost_us and max_lost_share (0 to 1) of the command's time (Timing.run_us).
+	// There is none if both are unset. A host that has taken the bound sets Stalled.max_lost_us, in Started and in Exit.
+	MaxLostUs     *int64   `protobuf:"varint,200,opt,name=max_lost_us,json=maxLostUs,proto3,oneof" json:"max_lost_us,omitempty"`
+	MaxLostShare  *float64 `protobuf:"fixed64,201,opt,name=max_lost_share,json=maxLostShare,proto3,oneof" json:"max_lost_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5206,6 +5238,20 @@ func (x *ExecRequest) GetHasItsStdin() bool {
 		return x.HasItsStdin
 	}
 	return false
+}
+
+func (x *ExecRequest) GetMaxLostUs() int64 {
+	if x != nil && x.MaxLostUs != nil {
+		return *x.MaxLostUs
+	}
+	return 0
+}
+
+func (x *ExecRequest) GetMaxLostShare() float64 {
+	if x != nil && x.MaxLostShare != nil {
+		return *x.MaxLostShare
+	}
+	return 0
 }
 
 // Keep cuts the middle out of each output, and puts a line in its place that says how much. The tail is sent when the command ends.
@@ -6038,8 +6084,17 @@ type Stalled struct {
 	// Its threads waited for cores, while it had fewer than its cpus.
 	CpuUs int64 `protobuf:"varint,50,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// A fault may have changed its result, or that of a background job which it reports, and why. See docs/promises.md.
-	Interrupted   bool   `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
-	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	Interrupted bool   `protobuf:"varint,7,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Reason      string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	// All the time that the platform took, for any cause but own_us. It is the larger of what the command lost, and of what its sandbox has
+	// lost since the previous result, so it also covers background jobs and pauses between commands.
+	TotalUs int64 `protobuf:"varint,200,opt,name=total_us,json=totalUs,proto3" json:"total_us,omitempty"`
+	// The platform cut a connection of its sandbox during the command, or since the previous result.
+	ConnectionCut bool `protobuf:"varint,201,opt,name=connection_cut,json=connectionCut,proto3" json:"connection_cut,omitempty"`
+	// What the command lost while it ran, for any cause but own_us. Its wait to start is left out. ExecRequest.max_lost_us bounds this.
+	SinceStartUs int64 `protobuf:"varint,202,opt,name=since_start_us,json=sinceStartUs,proto3" json:"since_start_us,omitempty"`
+	// The bound that applied. It is unset if none was asked for, or if the host or a gateway is too old to know of bounds.
+	MaxLostUs     *int64 `protobuf:"varint,203,opt,name=max_lost_us,json=maxLostUs,proto3,oneof" json:"max_lost_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6135,6 +6190,34 @@ func (x *Stalled) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Stalled) GetTotalUs() int64 {
+	if x != nil {
+		return x.TotalUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetConnectionCut() bool {
+	if x != nil {
+		return x.ConnectionCut
+	}
+	return false
+}
+
+func (x *Stalled) GetSinceStartUs() int64 {
+	if x != nil {
+		return x.SinceStartUs
+	}
+	return 0
+}
+
+func (x *Stalled) GetMaxLostUs() int64 {
+	if x != nil && x.MaxLostUs != nil {
+		return *x.MaxLostUs
+	}
+	return 0
 }
 
 type AttachRequest struct {
@@ -6265,7 +6348,10 @@ type InputRequest struct {
 	Offset   *uint64 `protobuf:"varint,5,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
 	Checksum uint32  `protobuf:"varint,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// For a retry: for how many microseconds faults have held this call up. From a second on, the command is INTERRUPTED.
-	HeldUs        int64 `protobuf:"varint,20,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
+	HeldUs int64 `protobuf:"varint,20,opt,name=held_us,json=heldUs,proto3" json:"held_us,omitempty"`
+	// How long all of this command's input so far was delayed on its way, in total: see GuestResponse.handled_us. The host counts the highest
+	// figure that it has been given as lost by the command, also if that has ended. A call with neither data, close nor offset only reports it.
+	DelayedUs     int64 `protobuf:"varint,200,opt,name=delayed_us,json=delayedUs,proto3" json:"delayed_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6345,6 +6431,13 @@ func (x *InputRequest) GetChecksum() uint32 {
 func (x *InputRequest) GetHeldUs() int64 {
 	if x != nil {
 		return x.HeldUs
+	}
+	return 0
+}
+
+func (x *InputRequest) GetDelayedUs() int64 {
+	if x != nil {
+		return x.DelayedUs
 	}
 	return 0
 }
@@ -7702,7 +7795,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04LIVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06PAUSED\x10\x02\x12\b\n" +
-	"\x04LOST\x10\x03J\x04\b\x16\x10\x17\"\x88\x02\n" +
+	"\x04LOST\x10\x03J\x04\b\x16\x10\x17\"\xb1\x02\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\bR\x06parked\x12#\n" +
 	"\rprivate_bytes\x18\x02 \x01(\x04R\fprivateBytes\x12\x1d\n" +
@@ -7713,7 +7806,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04held\x18\x06 \x01(\tR\x04held\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12\x1c\n" +
 	"\toom_kills\x18\xb4\x01 \x01(\x04R\boomKills\x12$\n" +
-	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\"\xf6\x03\n" +
+	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\x12'\n" +
+	"\x0fpeak_disk_bytes\x18\xc8\x01 \x01(\x04R\rpeakDiskBytes\"\xf6\x03\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x18\n" +
@@ -8044,11 +8138,15 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06leaked\x18\x06 \x03(\tR\x06leaked\x12\x1f\n" +
 	"\vwrong_store\x18\a \x01(\bR\n" +
 	"wrongStore\x12(\n" +
-	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"/\n" +
+	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"\x94\x01\n" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xd4\a\n" +
+	"generation\x12#\n" +
+	"\n" +
+	"handled_us\x18\xc8\x01 \x01(\x03H\x00R\thandledUs\x88\x01\x01\x12/\n" +
+	"\astalled\x18\xc9\x01 \x01(\v2\x14.forkyard.v1.StalledR\astalledB\r\n" +
+	"\v_handled_us\"\xc9\b\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -8080,13 +8178,17 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x15\n" +
 	"\x05shell\x18\x97\x01 \x01(\tR\x05shell\x12\x1c\n" +
 	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x12#\n" +
-	"\rhas_its_stdin\x18\xaa\x01 \x01(\bR\vhasItsStdin\x1a6\n" +
+	"\rhas_its_stdin\x18\xaa\x01 \x01(\bR\vhasItsStdin\x12$\n" +
+	"\vmax_lost_us\x18\xc8\x01 \x01(\x03H\x00R\tmaxLostUs\x88\x01\x01\x12*\n" +
+	"\x0emax_lost_share\x18\xc9\x01 \x01(\x01H\x01R\fmaxLostShare\x88\x01\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
 	"\x13SnapshotLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\".\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
+	"\f_max_lost_usB\x11\n" +
+	"\x0f_max_lost_share\".\n" +
 	"\x04Keep\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\"0\n" +
@@ -8159,7 +8261,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"stdoutSize\x12\x1f\n" +
 	"\vstderr_size\x18\t \x01(\x04R\n" +
 	"stderrSize\x12\x11\n" +
-	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\"\xf6\x01\n" +
+	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\"\x97\x03\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
@@ -8169,7 +8271,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12\x15\n" +
 	"\x06cpu_us\x182 \x01(\x03R\x05cpuUs\x12 \n" +
 	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
-	"\x06reason\x18\b \x01(\tR\x06reason\"\x98\x02\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1a\n" +
+	"\btotal_us\x18\xc8\x01 \x01(\x03R\atotalUs\x12&\n" +
+	"\x0econnection_cut\x18\xc9\x01 \x01(\bR\rconnectionCut\x12%\n" +
+	"\x0esince_start_us\x18\xca\x01 \x01(\x03R\fsinceStartUs\x12$\n" +
+	"\vmax_lost_us\x18\xcb\x01 \x01(\x03H\x00R\tmaxLostUs\x88\x01\x01B\x0e\n" +
+	"\f_max_lost_us\"\x98\x02\n" +
 	"\rAttachRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12#\n" +
@@ -8180,7 +8287,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cut\x18\x1b \x01(\bR\x03cut\x12\x14\n" +
 	"\x05leave\x18\x1c \x01(\bR\x05leave\x12\x1d\n" +
 	"\n" +
-	"may_return\x18\x1d \x01(\bR\tmayReturn\"\xdc\x01\n" +
+	"may_return\x18\x1d \x01(\bR\tmayReturn\"\xfc\x01\n" +
 	"\fInputRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -8188,7 +8295,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05close\x18\x04 \x01(\bR\x05close\x12\x1b\n" +
 	"\x06offset\x18\x05 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\rR\bchecksum\x12\x17\n" +
-	"\aheld_us\x18\x14 \x01(\x03R\x06heldUsB\t\n" +
+	"\aheld_us\x18\x14 \x01(\x03R\x06heldUs\x12\x1e\n" +
+	"\n" +
+	"delayed_us\x18\xc8\x01 \x01(\x03R\tdelayedUsB\t\n" +
 	"\a_offset\"\x84\x01\n" +
 	"\rSignalRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
@@ -8575,154 +8684,155 @@ var file_api_yard_proto_depIdxs = []int32{
 	104, // 74: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
 	105, // 75: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
 	52,  // 76: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	18,  // 77: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	106, // 78: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	112, // 79: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	62,  // 80: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	107, // 81: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	61,  // 82: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	64,  // 83: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	65,  // 84: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	70,  // 85: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	16,  // 86: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 87: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	70,  // 88: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	69,  // 89: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	108, // 90: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	113, // 91: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	66,  // 92: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	67,  // 93: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	113, // 94: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	65,  // 95: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	18,  // 96: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	18,  // 97: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	18,  // 98: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	18,  // 99: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	62,  // 100: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	109, // 101: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	75,  // 102: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	75,  // 103: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	18,  // 104: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	18,  // 105: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	110, // 106: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	18,  // 107: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 108: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	18,  // 109: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	18,  // 110: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	113, // 111: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	111, // 112: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	83,  // 113: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	83,  // 114: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	18,  // 115: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	12,  // 116: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	12,  // 117: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 118: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	27,  // 119: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	19,  // 120: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	29,  // 121: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	32,  // 122: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	33,  // 123: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	33,  // 124: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	33,  // 125: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	33,  // 126: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	36,  // 127: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	37,  // 128: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	19,  // 129: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 130: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	19,  // 131: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 132: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	38,  // 133: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	19,  // 134: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	29,  // 135: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	24,  // 136: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	19,  // 137: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	41,  // 138: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	42,  // 139: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	43,  // 140: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	44,  // 141: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	19,  // 142: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	45,  // 143: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	19,  // 144: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	47,  // 145: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	53,  // 146: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	54,  // 147: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	19,  // 148: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	55,  // 149: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	57,  // 150: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	26,  // 151: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	49,  // 152: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	60,  // 153: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	71,  // 154: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	72,  // 155: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	73,  // 156: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	74,  // 157: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	18,  // 158: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	77,  // 159: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	79,  // 160: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	80,  // 161: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	81,  // 162: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	81,  // 163: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	81,  // 164: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	81,  // 165: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	81,  // 166: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	82,  // 167: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	86,  // 168: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	28,  // 169: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 170: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	14,  // 171: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	30,  // 172: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	14,  // 173: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	34,  // 174: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	34,  // 175: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	34,  // 176: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	34,  // 177: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	16,  // 178: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	14,  // 179: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	16,  // 180: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	31,  // 181: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 182: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	23,  // 183: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	39,  // 184: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	66,  // 185: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	68,  // 186: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	25,  // 187: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 188: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	17,  // 189: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	17,  // 190: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	17,  // 191: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	17,  // 192: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	17,  // 193: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	46,  // 194: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 195: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	48,  // 196: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 197: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	34,  // 198: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 199: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	56,  // 200: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	58,  // 201: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 202: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	50,  // 203: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	63,  // 204: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	63,  // 205: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	59,  // 206: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	59,  // 207: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	59,  // 208: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	76,  // 209: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	78,  // 210: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	59,  // 211: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	59,  // 212: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	78,  // 213: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	84,  // 214: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	85,  // 215: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	59,  // 216: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	59,  // 217: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	59,  // 218: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	87,  // 219: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	169, // [169:220] is the sub-list for method output_type
-	118, // [118:169] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	70,  // 77: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	18,  // 78: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	106, // 79: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	112, // 80: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	62,  // 81: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	107, // 82: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	61,  // 83: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	64,  // 84: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	65,  // 85: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	70,  // 86: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	16,  // 87: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 88: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	70,  // 89: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	69,  // 90: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	108, // 91: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	113, // 92: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	66,  // 93: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	67,  // 94: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	113, // 95: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	65,  // 96: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	18,  // 97: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	18,  // 98: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	18,  // 99: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	18,  // 100: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	62,  // 101: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	109, // 102: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	75,  // 103: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	75,  // 104: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	18,  // 105: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	18,  // 106: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	110, // 107: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	18,  // 108: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 109: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	18,  // 110: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	18,  // 111: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	113, // 112: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	111, // 113: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	83,  // 114: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	83,  // 115: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	18,  // 116: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	12,  // 117: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	12,  // 118: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	20,  // 119: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	27,  // 120: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	19,  // 121: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	29,  // 122: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	32,  // 123: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	33,  // 124: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	33,  // 125: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	33,  // 126: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	33,  // 127: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	36,  // 128: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	37,  // 129: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	19,  // 130: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	29,  // 131: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	19,  // 132: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	22,  // 133: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	38,  // 134: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	19,  // 135: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	29,  // 136: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	24,  // 137: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	19,  // 138: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	41,  // 139: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	42,  // 140: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	43,  // 141: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	44,  // 142: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	19,  // 143: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	45,  // 144: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	19,  // 145: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	47,  // 146: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	53,  // 147: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	54,  // 148: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	19,  // 149: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	55,  // 150: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	57,  // 151: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	26,  // 152: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	49,  // 153: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	60,  // 154: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	71,  // 155: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	72,  // 156: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	73,  // 157: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	74,  // 158: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	18,  // 159: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	77,  // 160: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	79,  // 161: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	80,  // 162: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	81,  // 163: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	81,  // 164: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	81,  // 165: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	81,  // 166: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	81,  // 167: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	82,  // 168: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	86,  // 169: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	28,  // 170: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 171: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	14,  // 172: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	30,  // 173: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	14,  // 174: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	34,  // 175: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	34,  // 176: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	34,  // 177: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	34,  // 178: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	16,  // 179: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	14,  // 180: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	16,  // 181: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	31,  // 182: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 183: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	23,  // 184: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	39,  // 185: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	66,  // 186: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	68,  // 187: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	25,  // 188: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 189: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	17,  // 190: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	17,  // 191: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	17,  // 192: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	17,  // 193: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	17,  // 194: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	46,  // 195: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 196: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	48,  // 197: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 198: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	34,  // 199: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 200: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	56,  // 201: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	58,  // 202: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 203: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	50,  // 204: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	63,  // 205: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	63,  // 206: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	59,  // 207: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	59,  // 208: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	59,  // 209: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	76,  // 210: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	78,  // 211: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	59,  // 212: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	59,  // 213: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	78,  // 214: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	84,  // 215: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	85,  // 216: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	59,  // 217: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	59,  // 218: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	59,  // 219: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	87,  // 220: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	170, // [170:221] is the sub-list for method output_type
+	119, // [119:170] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -8739,12 +8849,15 @@ func file_api_yard_proto_init() {
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
+	file_api_yard_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[56].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[59].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
+	file_api_yard_proto_msgTypes[66].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
