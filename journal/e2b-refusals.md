@@ -22,7 +22,7 @@ Tokens keep their form, so those of an earlier gateway stay valid. The cost: a r
 
 ## Harbor and Inspect
 A refusal of only the bad tasks is impossible: they send the same bytes as good ones. So both are refused, at the build and at the create, with the name of our provider.
-They are known by their templates' names and by their metadata. `--e2b-allow` brings back the old behaviour, and the marked tests run under it.
+They are known by their templates' names and by their metadata. In 0.2.0, `--e2b-allow` brought back the old behaviour.
 Harbor records the refusal as it does a failed build: an exception, and no reward. It has no policy for any exception of E2B's SDK, so we cannot also have it say `has_valid_reward: false`.
 
 ## verifiers
@@ -37,6 +37,18 @@ It has no provider of ours, so a refusal would leave its users nothing. Its task
 
 That is `Target.impatient`. The interruption ends the rollout's sandbox, as other faults do. The cost: by default a preemption with `hold` loses verifiers' rollouts that are under way, explicitly.
 
+## The flag is removed
+`--e2b-allow` did nothing but permit the wrong rewards of CL-13, CL-14, GK-1, UK-1 and UK-14, and each of the three frameworks now has a provider of ours.
+
+| Option | Result |
+|---|---|
+| Keep the flag, and its five rows | The protocol has no cure for any of them, so they would have stayed for good. |
+| Remove it, and refuse verifiers too | verifiers before 0.5 would lose its only way in, and by default it gets no wrong reward. |
+| **Remove it, and keep what was served by default** | Chosen. |
+
+With it went all that served only Harbor and Inspect: the list of trials that had met a fault, the mark in a sample's token, the guesses about `CMD` and `ARG`, `strict.yaml`, and their tests.
+The tests of verifiers, of the refusals and of plain E2B clients stay.
+
 ## Timeouts under 2.5 s
 They were not guarded, as a healthy host may need longer than that to answer. Now the record is read at half time, and only a hold is an excuse.
 
@@ -49,4 +61,4 @@ With no framework, the SDK raises `TimeoutException` when its gateway is killed 
 - We first took `allow_out` alone for an allowlist that we ignored. It is not: on E2B it only makes exceptions to `deny_out`, and host names with no denial answer 400. We do the same.
 - `--no-open-egress` refuses, and does not close the network: a task whose downloads failed would be scored.
 
-**Tests.** [test_e2b_defaults.py](../sdk/python/tests/test_e2b_defaults.py), `test_state_never_goes_back_unnoticed`, and `test_through_e2b_a_task_is_refused_by_default` with Harbor and with Inspect.
+**Tests.** [test_e2b_defaults.py](../sdk/python/tests/test_e2b_defaults.py), `test_state_never_goes_back_unnoticed`, and `test_through_e2b_a_task_is_refused` with Harbor and with Inspect.

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -18,15 +17,12 @@ import (
 
 // callerFlags are the operator's rules on what a gateway's callers may ask for.
 type callerFlags struct {
-	frameworks, sizes, registries, mirrors []string
-	logins                                 string
-	noOpenEgress                           bool
+	sizes, registries, mirrors []string
+	logins                     string
+	noOpenEgress               bool
 }
 
 func (f *callerFlags) add(flags *pflag.FlagSet) {
-	// Off by default: e2b.Options.Risked says why.
-	flags.StringSliceVar(&f.frameworks, "e2b-allow", nil,
-		"accept wrong rewards through E2B: serve harbor or inspect, or let rollouts of verifiers wait out a pause")
 	flags.StringArrayVar(&f.sizes, "size", nil,
 		"add or change a size that E2B's metadata may name (default sm=1cpu,2GiB md=2cpu,4GiB lg=4cpu,8GiB xl=8cpu,16GiB)")
 	// None by default: gateway.Config.Registries says why.
@@ -44,12 +40,6 @@ func (f *callerFlags) apply(config *gateway.Config) error {
 	config.Registries = image.Registries{Allowed: f.registries, Mirrors: f.mirrors, Logins: f.logins}
 	if err := config.Registries.Check(); err != nil {
 		return err
-	}
-	for _, name := range f.frameworks {
-		if !slices.Contains(e2b.Frameworks, e2b.Framework(name)) {
-			return fmt.Errorf("--e2b-allow: %q is none of %v", name, e2b.Frameworks)
-		}
-		config.E2B.Risked = append(config.E2B.Risked, e2b.Framework(name))
 	}
 	config.E2B.Sizes = e2b.DefaultSizes()
 	for _, text := range f.sizes {
@@ -80,9 +70,6 @@ func parseSize(text string) (name string, size e2b.Size, ok bool) {
 func (f *callerFlags) args() (args []string) {
 	if f.noOpenEgress {
 		args = append(args, "--no-open-egress")
-	}
-	for _, name := range f.frameworks {
-		args = append(args, "--e2b-allow="+name)
 	}
 	args = append(args, "--allow-registry="+strings.Join(f.registries, ","), "--registry-logins="+f.logins)
 	for _, mirror := range f.mirrors {

@@ -1,6 +1,6 @@
 # Through E2B, a sample can read ARG values
 
-**Status.** Inspect is [refused by default](../e2b-refusals.md). What follows is how it stood before.
+**Status.** Inspect is [refused](../e2b-refusals.md#the-flag-is-removed), with no flag to allow it. That ends this bug, and its tests through E2B are deleted. What follows is how it stood before.
 
 **Ids:** CL-14, KN-47. It is open. **Found by** the review of 20b9ba7.
 

@@ -1,6 +1,6 @@
 # Through E2B, Harbor scores what it should not
 
-**Status.** Harbor is [refused by default](../e2b-refusals.md), and a short timeout is guarded against a hold. What follows is how it stood before.
+**Status.** Harbor is [refused](../e2b-refusals.md#the-flag-is-removed), with no flag to allow it, and a short timeout is guarded against a hold. That ends this bug, and its tests through E2B are deleted. What follows is how it stood before.
 
 **Ids:** CL-13, KN-47. **Partly fixed.** **Found by** the review of 20b9ba7.
 

@@ -1,6 +1,6 @@
 # Through E2B, verifiers and Inspect score a rollout whose own timeout a pause has used up
 
-**Status.** Inspect is [refused by default](../e2b-refusals.md), and a pause that holds up a rollout of verifiers ends it. What follows is how it stood before.
+**Status.** Inspect is [refused](../e2b-refusals.md#the-flag-is-removed), with no flag to allow it, and a pause that holds up a rollout of verifiers ends it. That ends this bug, and its tests through E2B are deleted. What follows is how it stood before.
 
 **Ids:** UK-14. An independent check found it. It is open, and is to verifiers what [CL-13](harbor-through-e2b.md) is to Harbor. It holds for Inspect's `time_limit` too.
 

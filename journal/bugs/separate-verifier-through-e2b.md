@@ -1,6 +1,6 @@
 # Through E2B, a separate verifier scored a trial that had met a fault
 
-**Status.** Harbor is [refused by default](../e2b-refusals.md). What follows is how it stood before.
+**Status.** Harbor is [refused](../e2b-refusals.md#the-flag-is-removed), with no flag to allow it. That ends this bug, and its tests through E2B are deleted. What follows is how it stood before.
 
 **Ids:** UK-1. An independent check found it. **Partly fixed.**
 

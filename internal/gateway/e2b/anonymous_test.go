@@ -19,7 +19,7 @@ func TestDenialsOfStrangersDoNotShutOutAValidSignature(t *testing.T) {
 	for range 2 * anonymousDenialBurst {
 		_, _ = h.anonymous.check(t.Context(), func() bool { return false })
 	}
-	sum := sha256.Sum256([]byte("/f:read::" + tokenUntil(h.expiries()[0], "key", forEnvd, "box", "")))
+	sum := sha256.Sum256([]byte("/f:read::" + tokenUntil(h.expiries()[0], "key", forEnvd, "box")))
 	query := url.Values{"path": {"/f"}, "signature": {"v1_" + base64.RawStdEncoding.EncodeToString(sum[:])}}
 	if got, err := h.authorize(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+query.Encode(), nil), "box"); got != "box" {
 		t.Errorf("a valid signature gives %q, %v", got, err)

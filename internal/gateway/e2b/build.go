@@ -145,11 +145,8 @@ func (b *build) currentProgress() progress {
 }
 
 func (b *build) make(ctx context.Context) error {
-	template, _, images := b.request.names()
+	_, _, images := b.request.names()
 	b.step = "base"
-	if err := b.recipe.adaptStartCommand(template); err != nil {
-		return err
-	}
 	base, err := b.base(ctx)
 	if err != nil {
 		return err
@@ -168,9 +165,6 @@ func (b *build) make(ctx context.Context) error {
 
 	b.step = "finalize"
 	b.args = nil
-	if b.recipe.recordsOwnEnv(template) {
-		b.spec.Env = nil
-	}
 	// A spec is set only by a fork, and the image must carry the one that the steps made.
 	b.spec.Network = &api.Network{Open: b.start.script != ""}
 	if b.start != (startCommand{}) && b.start.user == "" {

@@ -3,7 +3,7 @@
 //
 // It is a client of the public API and keeps no state, so any gateway can
 // answer any request. What must be remembered lies in labels, in signed tokens,
-// or in files inside sandboxes. Only spoiltTrials is one gateway's own.
+// or in files inside sandboxes.
 //
 // E2B has two planes, which share our one port: the control plane, behind the
 // API key, and each sandbox's agent ("envd"), behind that sandbox's token.
@@ -58,10 +58,6 @@ type Options struct {
 	// program with no token, as verifiers does for a tool server. It gains no speed, so nothing was measured. It has no journal entry of
 	// its own; journal/e2b-layer.md has the tokens.
 	PublicPorts bool
-	// Risked are the frameworks that are served although their rewards can be wrong. There are none, as E2B's protocol drops a part of
-	// Harbor's and Inspect's tasks, and lets a pause use up any framework's time limits. Name one whose tasks and limits are known to be
-	// safe, if its own provider cannot be used. It gains no speed. See journal/e2b-refusals.md.
-	Risked []Framework
 	// Sizes are those that a sandbox's metadata may name.
 	Sizes map[string]Size
 }
@@ -78,8 +74,6 @@ type Handler struct {
 	// guests caches what never changes of the sandboxes lately served, and accounts their users and groups.
 	guests   *otter.Cache[string, *guestFacts]
 	accounts *otter.Cache[*guestFacts, *accounts]
-	// spoiltTrials has the ids of Harbor's trials that have lately met a fault. Other gateways do not learn of them.
-	spoiltTrials *otter.Cache[string, struct{}]
 	// guarded counts the streams of commands. Those that Stop has ended stay counted.
 	guarded  atomic.Int64
 	stopping context.Context
@@ -95,7 +89,6 @@ func New(ctx context.Context, config Config) *Handler {
 		accounts: otter.Must(&otter.Options[*guestFacts, *accounts]{
 			MaximumWeight: maxCachedAccounts, Weigher: func(_ *guestFacts, a *accounts) uint32 { return a.bytes() },
 		}),
-		spoiltTrials: otter.Must(&otter.Options[string, struct{}]{MaximumSize: 100_000}),
 	}
 	h.stopping, h.stop = context.WithCancel(ctx)
 	for pattern, serve := range map[string]endpoint{

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,11 +27,9 @@ type guestFacts struct {
 	tokens atomic.Pointer[[]string]
 	spec   *api.Spec
 	public bool
-	// framework has made it for a trial, unless it is empty. spoilt is set once that trial has met a fault.
-	framework Framework
-	spoilt    atomic.Bool
-	// trialID is empty unless Harbor has made it.
-	trialID string
+	// rollout says that verifiers has made the sandbox. spoilt is set once that rollout has met a fault.
+	rollout bool
+	spoilt  atomic.Bool
 }
 
 func (f *guestFacts) noteToken(token string) {
@@ -51,9 +48,9 @@ func (f *guestFacts) knownTokens() []string {
 
 func factsOf(box *api.Sandbox) *guestFacts {
 	return &guestFacts{
-		public:    box.Labels[labelPublic] == "true",
-		spec:      &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
-		framework: frameworkOf(box.Labels), trialID: box.Labels[harborTrialID],
+		public:  box.Labels[labelPublic] == "true",
+		spec:    &api.Spec{User: box.Spec.GetUser(), Workdir: box.Spec.GetWorkdir()},
+		rollout: frameworkOf(box.Labels) == verifiers,
 	}
 }
 
@@ -105,10 +102,7 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 	defer cancel()
 	token := r.Header.Get("X-Access-Token")
 	if g.guestFacts, err = h.factsInTime(ctx, id); err != nil {
-		if api.KindOf(err) == api.NotFound && strings.Contains(token, sampleMark+".") {
-			return unauthorized("the sandbox was ended, perhaps after a fault of the cluster, so its sample is not scored")
-		}
-		if api.KindOf(err) == api.SandboxLost { // how that is said depends on whose it is
+		if api.KindOf(err) == api.SandboxLost {
 			if box, err := h.yard.Sandbox(id).Get(r.Context()); err == nil {
 				g.guestFacts = factsOf(box)
 			}
@@ -117,16 +111,13 @@ func (h *Handler) serveEnvd(w http.ResponseWriter, r *http.Request) error {
 			return g.explain(r.Context(), err)
 		}
 	}
-	const spoilt = "it was ended after a fault of the cluster, so that its trial is not scored"
-	if g.spoilt.Load() && g.framework == Inspect {
-		return unauthorized(spoilt)
-	} else if g.spoilt.Load() {
-		return gone(spoilt)
+	if g.spoilt.Load() {
+		return gone("it was ended after a fault of the cluster, so that its trial is not scored")
 	}
 	if token != "" && h.checkToken(forEnvd, id, token) {
 		g.noteToken(token)
 	}
-	if g.framework == Verifiers && !h.risks(Verifiers) {
+	if g.rollout {
 		g.box.BeImpatient()
 	}
 	if g.username, _, _ = r.BasicAuth(); r.URL.Path == "/files" {
@@ -141,25 +132,16 @@ func gone(why string) error {
 	return statusError{http.StatusBadGateway, "The sandbox was not found: " + why}
 }
 
-// hasGone is gone, but for one of Inspect's samples, to which that is a timeout.
-func (g *guest) hasGone(why string) error {
-	if g.guestFacts == nil || g.framework != Inspect {
-		return gone(why)
-	}
-	g.spoilt.Store(true)
-	return api.Errorf(api.Interrupted, "%s", why)
-}
-
 // explain tells a missing sandbox from a missing file or process.
 func (g *guest) explain(ctx context.Context, err error) error {
-	g.endSpoiltTrial(ctx, err)
+	g.endSpoiltRollout(ctx, err)
 	if api.KindOf(err) == api.NotFound {
 		if _, missing := g.find(ctx, g.box.ID); api.KindOf(missing) == api.NotFound {
-			return g.hasGone("the sandbox was killed or reached its end of life")
+			return gone("the sandbox was killed or reached its end of life")
 		}
 	}
 	if failure := api.FailureOf(err); failure.GetKind() == api.SandboxLost {
-		return g.hasGone(failure.Message + afterALoss)
+		return gone(failure.Message + afterALoss)
 	}
 	return err
 }

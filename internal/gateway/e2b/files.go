@@ -72,7 +72,7 @@ func (g *guest) download(w http.ResponseWriter, r *http.Request) error {
 		err = g.box.DownloadResult(r.Context(), name, body)
 	}
 	if err != nil && body.written > 0 {
-		g.endSpoiltTrial(r.Context(), err)
+		g.endSpoiltRollout(r.Context(), err)
 		panic(http.ErrAbortHandler) // half a file must not look like a whole one
 	}
 	return err

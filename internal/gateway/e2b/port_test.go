@@ -27,10 +27,9 @@ func TestAProxiedConnectionEndsOnlyIfNothingIsRead(t *testing.T) {
 }
 
 func TestOnlyOurSecretsAreKeptFromAPort(t *testing.T) {
-	h, token := &Handler{keys: []string{"key"}}, tokenUntil(1, "key", forEnvd, "sb-1", "")
-	sample := tokenUntil(1, "key", forEnvd, "sb-1", sampleMark)
+	h, token := &Handler{keys: []string{"key"}}, tokenUntil(1, "key", forEnvd, "sb-1")
 	for _, name := range []string{"X-Api-Key", "X-Access-Token", "Authorization"} {
-		for value, passes := range map[string]bool{"key": false, "Bearer key": false, "other,key": false, "bearer " + token: false, token: false, sample: false, "the program's": true} {
+		for value, passes := range map[string]bool{"key": false, "Bearer key": false, "other,key": false, "bearer " + token: false, token: false, "the program's": true} {
 			header := http.Header{name: {"first", value}}
 			if h.removeSecrets(header); (len(header) == 1) != passes {
 				t.Errorf("%s: %s leaves %v", name, value, header)

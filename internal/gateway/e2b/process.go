@@ -121,7 +121,7 @@ func (g *guest) connectProcess(ctx context.Context, req *processRequest, e *even
 	f := &following{arrived: g.arrived, joins: true}
 	guarded, cancel := g.guardDeadline(ctx, f)
 	defer cancel()
-	command, err := g.findCommand(guarded, req, g.framework == "") // a framework would score it with no output
+	command, err := g.findCommand(guarded, req, !g.rollout) // verifiers would score it with no output
 	if err != nil {
 		return notTimeout(guarded, err)
 	}

@@ -131,7 +131,7 @@ func (h *Handler) requestBuild(w http.ResponseWriter, r *http.Request) error {
 	if template == "" {
 		return invalid("the template has no name")
 	}
-	if err := h.admit(builderOf(template)); err != nil {
+	if err := builderOf(template).refusal(); err != nil {
 		return err
 	}
 	id := uuid.NewString()

@@ -104,7 +104,7 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	}
 	req.Network.AllowInternetAccess = req.AllowInternetAccess
 	network, err := req.Network.network()
-	if err = cmp.Or(err, keepsMemory(req.AutoPauseMemory), h.checkTrial(req.Metadata)); err != nil {
+	if err = cmp.Or(err, keepsMemory(req.AutoPauseMemory)); err != nil {
 		return err
 	}
 	template, err := templateFor(req.TemplateID, req.Metadata)
@@ -115,7 +115,7 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	labels := metadata(req.Metadata)
 	labels[labelTemplate], labels[labelPublic] = imageName(template), strconv.FormatBool(*public)
 	limits, err := h.limitsFor(Size{req.CPUCount, req.MemoryMB}, req.Metadata)
-	if err = cmp.Or(err, h.admit(frameworkOf(labels))); err != nil {
+	if err = cmp.Or(err, frameworkOf(labels).refusal()); err != nil {
 		return err
 	}
 	boxes, err := h.start(r.Context(), template, &api.ForkRequest{
@@ -213,13 +213,9 @@ func summary(box *api.Sandbox) object {
 // describe is a sandbox with its tokens.
 func (h *Handler) describe(r *http.Request, box *api.Sandbox) object {
 	all := summary(box)
-	facts, mark := h.remember(box), ""
-	if facts.framework == Inspect {
-		mark = sampleMark
-	}
-	token := h.token(r, forEnvd, box.Id, mark)
-	facts.noteToken(token)
-	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, box.Id, "")
+	token := h.token(r, forEnvd, box.Id)
+	h.remember(box).noteToken(token)
+	all["envdAccessToken"], all["trafficAccessToken"] = token, h.token(r, forTraffic, box.Id)
 	// Without a domain the SDKs would give out addresses at E2B's own service.
 	all["domain"] = cmp.Or(h.options.Domain, domainOf(r))
 	all["allowInternetAccess"] = box.Spec.GetNetwork().GetOpen()

@@ -172,8 +172,7 @@ func (b *build) apply(ctx context.Context, s step) error {
 		if to = who.resolve(to); strings.HasSuffix(args[1], "/") || path.Base(args[1]) == "." {
 			to += "/"
 		}
-		template, _, _ := b.request.names()
-		from, renames := copySource(args[0], to, builderOf(template) != "")
+		from, renames := copySource(args[0], to)
 		script := asRoot("COPY", copyScript, archiveFile, from, to, cmp.Or(args[2], b.spec.User), args[3], renames)
 		return b.runStep(ctx, "COPY", script, s.FilesHash)
 	}
@@ -183,13 +182,13 @@ func (b *build) apply(ctx context.Context, s step) error {
 // copySource returns $2 and $6 of copyScript.
 //
 // E2B copies a pattern's directory, of which the SDK has sent only the matches. Docker copies each match, and to it ** is one level.
-// We cannot tell a Dockerfile from a template that was written for E2B, except for the frameworks' and by what makes sense.
-func copySource(pattern, to string, isDockers bool) (from, renames string) {
-	if !isDockers && strings.Contains(pattern, "**") {
+// We cannot tell a Dockerfile from a template that was written for E2B, except by what makes sense.
+func copySource(pattern, to string) (from, renames string) {
+	if strings.Contains(pattern, "**") {
 		dir, _ := path.Split(pattern[:strings.IndexAny(pattern, "*?[{")])
 		return cmp.Or(dir, "."), ""
 	}
-	if kind := path.Ext(pattern); isDockers || kind != "" && kind == path.Ext(to) {
+	if kind := path.Ext(pattern); kind != "" && kind == path.Ext(to) {
 		renames = "yes"
 	}
 	return pattern, renames

@@ -62,29 +62,25 @@ func (h *Handler) expiries() (times []int64) {
 	return times
 }
 
-func (h *Handler) token(r *http.Request, purpose, sandbox, mark string) string {
+func (h *Handler) token(r *http.Request, purpose, sandbox string) string {
 	key := r.Header.Get(api.KeyHeader)
 	if len(h.keys) == 0 {
 		key = ""
 	}
-	return tokenUntil(h.expiries()[0], key, purpose, sandbox, mark)
+	return tokenUntil(h.expiries()[0], key, purpose, sandbox)
 }
 
-func tokenUntil(expiry int64, key, purpose, sandbox, mark string) string {
-	claims := fmt.Sprintf("%d-%d%s", onlyGeneration, expiry, mark)
+func tokenUntil(expiry int64, key, purpose, sandbox string) string {
+	claims := fmt.Sprintf("%d-%d", onlyGeneration, expiry)
 	return claims + "." + signWith(key, []string{purpose, sandbox, claims})
 }
 
-// sampleMark ends the claims in the envd token of one of Inspect's samples, as no record says so once that has been destroyed.
-// It only chooses the form of an error.
-const sampleMark = "-sample"
-
 // tokenForm matches any token of ours, whatever its sandbox, purpose or age.
-var tokenForm = regexp.MustCompile(`^\d+-\d+(` + sampleMark + `)?\.[\w-]{43}$`)
+var tokenForm = regexp.MustCompile(`^\d+-\d+\.[\w-]{43}$`)
 
 func (h *Handler) checkToken(purpose, sandbox, token string) bool {
 	claims, signature, _ := strings.Cut(token, ".")
-	_, until, _ := strings.Cut(strings.TrimSuffix(claims, sampleMark), "-")
+	_, until, _ := strings.Cut(claims, "-")
 	expiry, _ := strconv.ParseInt(until, 10, 64) // what cannot be read has expired
 	return len(h.keys) == 0 || time.Now().Unix() < expiry && h.verify(signature, purpose, sandbox, claims)
 }
@@ -131,7 +127,7 @@ func (h *Handler) authorize(r *http.Request, id string) (string, error) {
 		}
 		return slices.ContainsFunc(keys, func(key string) bool {
 			return slices.ContainsFunc(h.expiries(), func(at int64) bool {
-				return matches(tokenUntil(at, key, forEnvd, sandbox, "")) || matches(tokenUntil(at, key, forEnvd, sandbox, sampleMark))
+				return matches(tokenUntil(at, key, forEnvd, sandbox))
 			})
 		})
 	}

@@ -18,7 +18,7 @@ func TestATokenLastsAsLongAsItsClientsKey(t *testing.T) {
 	for key, lasts := range map[string]bool{"old": false, "new": true} {
 		r := &http.Request{Header: http.Header{}}
 		r.Header.Set(api.KeyHeader, key)
-		token := during.token(r, forEnvd, "box", "")
+		token := during.token(r, forEnvd, "box")
 		if !during.checkToken(forEnvd, "box", token) {
 			t.Errorf("a token made with the %s key is refused while both are known", key)
 		}
@@ -53,10 +53,10 @@ func TestTokensKeepTheFormOfTheFirstRelease(t *testing.T) {
 	if !h.checkToken(forEnvd, "box", claims+"."+signWith("key", []string{forEnvd, "box", claims})) {
 		t.Error("its token is refused")
 	}
-	claims, signature, _ := strings.Cut(tokenUntil(expiry, "key", forEnvd, "box", sampleMark), ".")
+	claims, signature, _ := strings.Cut(tokenUntil(expiry, "key", forEnvd, "box"), ".")
 	var generation, until int64
 	_, err := fmt.Sscanf(claims, "%d-%d", &generation, &until)
 	if err != nil || generation != 1 || until != expiry || !h.verify(signature, forEnvd, "box", claims) {
-		t.Errorf("it would refuse a sample's claims, %q: %v", claims, err)
+		t.Errorf("it would refuse our claims, %q: %v", claims, err)
 	}
 }

@@ -36,8 +36,7 @@ def cluster():
     with tempfile.TemporaryDirectory(prefix="forkyard-sdk-", dir="/var/tmp") as name:
         directory = Path(name)
         flags = ["--dir", directory, "--hosts", "2", "--host-memory", "4GiB", "--listen", "127.0.0.1:0"]
-        # What a gateway does without this is in test_e2b_defaults.py.
-        up = subprocess.Popen([BINARY, "up", *flags, "--e2b-allow", "harbor,inspect"])
+        up = subprocess.Popen([BINARY, "up", *flags])
         try:
             deadline = time.monotonic() + 600  # the first run on a machine builds the base image
             while not (directory / "env").exists():
@@ -70,8 +69,8 @@ async def box(yard, labels):
 
 @pytest.fixture
 def gateway_flags():
-    """Those of the second gateway, in place of the first one's."""
-    return ["--e2b-allow=harbor,inspect"]
+    """What the second gateway is given beside the first one's flags."""
+    return []
 
 
 @pytest.fixture
@@ -79,7 +78,7 @@ def second_gateway(cluster, gateway_flags):
     """Yields its URL."""
     pid = (cluster / "gateway.pid").read_text().strip()
     address = reserve_address()
-    argv = [word for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] if "--e2b-allow" not in word]
+    argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
     with subprocess.Popen([*argv, "--listen", address, *gateway_flags]) as gateway:
         try:
             with Client(f"http://{address}") as yard:

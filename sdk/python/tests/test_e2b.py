@@ -395,16 +395,8 @@ def test_port_addresses_are_our_own(sandbox):
     assert sandbox.get_host(8000) == f"8000-{sandbox.sandbox_id}.localhost:{port}"
 
 
-@pytest.mark.parametrize(
-    ("metadata", "stays"),
-    [
-        ({}, True),
-        ({"runtime": "verifiers"}, True),
-        ({"created_by": "inspect-ai"}, False),
-        ({"harbor.context_id": "of any template"}, False),
-    ],
-)
-def test_a_gateway_that_stops_times_no_command_out(second_gateway, metadata, stays):
+@pytest.mark.parametrize("metadata", [{}, {"runtime": "verifiers"}])
+def test_a_gateway_that_stops_times_no_command_out(second_gateway, metadata):
     with Sandbox.create(sandbox_url=second_gateway, metadata=metadata) as sandbox, Client() as yard:
         command = sandbox.commands.run("sleep 99", background=True)
         port = second_gateway.removeprefix("http://").encode()
@@ -415,53 +407,7 @@ def test_a_gateway_that_stops_times_no_command_out(second_gateway, metadata, sta
         with pytest.raises(e2b.SandboxException, match="was interrupted") as caught:
             command.wait()
         assert not isinstance(caught.value, e2b.TimeoutException)
-        assert (sandbox.sandbox_id in [box.id for box in yard.sandboxes()]) == stays
-
-
-@pytest.mark.parametrize("elsewhere", [False, pytest.param(True, marks=pytest.mark.bug("UK-1", "DID NOT RAISE"))])
-def test_a_harbor_trial_that_has_met_a_fault_gets_no_sandbox_for_its_verifier(labels, request, elsewhere):
-    template = "harbor-" + labels["test"]
-
-    def create(trial, **options):
-        return Sandbox.create(template, metadata={**labels, "harbor.context_id": trial + labels["test"]}, **options)
-
-    with Client() as yard:
-        yard.build_image(template, dockerfile="FROM base")
-        with create("sound") as sound, create("spoilt") as spoilt:
-            box = yard.sandbox(spoilt.sandbox_id)
-            box.rollback(box.snapshot())
-            for sandbox in sound, spoilt:
-                with pytest.raises((e2b.SandboxException, e2b.NotFoundException)):
-                    sandbox.files.read("/missing")
-    options = {"api_url": request.getfixturevalue("second_gateway")} if elsewhere else {}
-    create("sound", **options).kill()
-    with pytest.raises(e2b.SandboxException, match="has met a fault"):
-        create("spoilt", **options).kill()
-
-
-@pytest.mark.parametrize("elsewhere", [False, True])
-def test_a_loss_is_no_timeout_to_one_of_inspects_samples(request, elsewhere):
-    options = {"sandbox_url": request.getfixturevalue("second_gateway")} if elsewhere else {}
-    with Sandbox.create(metadata={"created_by": "inspect-ai"}, **options) as sandbox, Client() as yard:
-        box = yard.sandbox(sandbox.sandbox_id)
-        calls = [] if elsewhere else [sandbox.commands.run("sleep 99", background=True).wait]
-        box.rollback(box.snapshot())
-        for call in *calls, lambda: sandbox.commands.run("true"), lambda: sandbox.files.read("/etc/hostname"):
-            with pytest.raises((e2b.SandboxException, e2b.AuthenticationException)) as caught:
-                call()
-            assert not isinstance(caught.value, e2b.TimeoutException)
-
-
-@pytest.mark.parametrize("knows_it", [False, True])
-def test_a_sample_that_has_been_ended_is_no_timeout_at_another_gateway(second_gateway, knows_it):
-    sandbox = Sandbox.create(metadata={"created_by": "inspect-ai"}, sandbox_url=second_gateway)
-    if knows_it:
-        sandbox.commands.run("true")
-        assert fetch(sandbox.download_url("/etc/hostname")) == (200, b"sandbox\n")
-    sandbox.kill()  # as the first gateway does after a fault
-    with pytest.raises((e2b.SandboxException, e2b.AuthenticationException)) as caught:
-        sandbox.commands.run("true")
-    assert not isinstance(caught.value, e2b.TimeoutException)
+        assert sandbox.sandbox_id in [box.id for box in yard.sandboxes()]
 
 
 def die_of_memory(box):
@@ -481,10 +427,10 @@ def die_of_memory(box):
             box.exec(fill)
 
 
-@pytest.mark.parametrize("framework", [{}, {"created_by": "inspect-ai"}])
+@pytest.mark.parametrize("framework", [{}, {"runtime": "verifiers"}])
 @pytest.mark.parametrize("elsewhere", [False, True])
 def test_a_death_at_a_trials_own_memory_limit_is_no_fault(labels, request, framework, elsewhere):
-    metadata = {**labels, **framework, "harbor.context_id": labels["test"]}
+    metadata = {**labels, **framework}
     Template.build(Template().from_base_image(), "small", memory_mb=128)
     with Sandbox.create("small", metadata=metadata) as sandbox, Client() as yard:
         die_of_memory(yard.sandbox(sandbox.sandbox_id))

@@ -1,4 +1,4 @@
-"""What a gateway refuses to E2B's clients unless its operator says otherwise, and what the operator can forbid."""
+"""What a gateway refuses to E2B's clients, and what its operator can forbid."""
 
 import time
 
@@ -7,13 +7,6 @@ import pytest
 from e2b import Sandbox, Template
 
 from forkyard import Client, Invalid
-
-pytestmark = pytest.mark.usefixtures("only_second_gateway")
-
-
-@pytest.fixture
-def gateway_flags():
-    return []
 
 
 @pytest.mark.parametrize(
@@ -25,10 +18,10 @@ def gateway_flags():
     ],
 )
 def test_a_framework_is_sent_to_our_provider(template, metadata, ours):
-    with pytest.raises(e2b.BuildException, match=f"{ours}.*--e2b-allow"):
+    with pytest.raises(e2b.BuildException, match=ours):
         Template.build(Template().from_base_image(), template)
     for options in {"metadata": metadata}, {"template": template}:
-        with pytest.raises(e2b.SandboxException, match=f"{ours}.*--e2b-allow"):
+        with pytest.raises(e2b.SandboxException, match=ours):
             Sandbox.create(**options)
 
 
@@ -44,11 +37,8 @@ def test_a_hold_ends_a_rollout_of_verifiers(begun):
         assert theirs.sandbox_id not in [box.id for box in yard.sandboxes()]  # so no scorer can read it
 
 
-@pytest.mark.parametrize(
-    ("gateway_flags", "metadata"), [([], {}), (["--e2b-allow", "verifiers"], {"runtime": "verifiers"})]
-)
-def test_others_wait_out_a_hold(metadata):
-    with Sandbox.create(metadata=metadata) as theirs, Client() as yard:
+def test_others_wait_out_a_hold():
+    with Sandbox.create() as theirs, Client() as yard:
         command = theirs.commands.run("until [ -e /go ]; do sleep 0.1; done; echo on", background=True, timeout=0)
         yard.pause([theirs.sandbox_id], hold=True)
         time.sleep(2.5)
@@ -57,6 +47,7 @@ def test_others_wait_out_a_hold(metadata):
         assert command.wait().stdout == "on\n"
 
 
+@pytest.mark.usefixtures("only_second_gateway")
 @pytest.mark.parametrize("gateway_flags", [["--size", "tiny=3cpu,300MiB"]])
 def test_a_size_is_carried_out_or_refused():
     def size_of(metadata):
@@ -82,6 +73,7 @@ def test_allow_out_alone_denies_nothing():
         Sandbox.create(network={"allow_out": ["example.org"]})
 
 
+@pytest.mark.usefixtures("only_second_gateway")
 @pytest.mark.parametrize("gateway_flags", [["--no-open-egress"]])
 def test_an_operator_can_forbid_open_egress(cluster):
     with pytest.raises(e2b.SandboxException, match="forbids open egress.*allow_internet_access=False"):

@@ -45,8 +45,8 @@ async def test_a_held_command_that_arrives_late_is_no_timeout(cluster, yard, mon
 
 
 def test_a_gateway_that_stops_beside_a_slow_etcd_says_so(cluster, second_gateway):
-    """CI-53. It ends the trial's sandbox before it answers, which needs etcd."""
-    with e2b.Sandbox.create(sandbox_url=second_gateway, metadata={"created_by": "inspect-ai"}) as sandbox:
+    """CI-53."""
+    with e2b.Sandbox.create(sandbox_url=second_gateway, metadata={"runtime": "verifiers"}) as sandbox:
         command = sandbox.commands.run("sleep 99", background=True)
         address = second_gateway.removeprefix("http://").encode()
         children = [pid for task in Path("/proc/self/task").glob("*/children") for pid in task.read_text().split()]

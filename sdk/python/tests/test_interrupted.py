@@ -131,19 +131,15 @@ async def test_e2b_deadline_that_a_wait_to_start_has_used_up_is_no_timeout(yard)
         assert not isinstance(caught.value, e2b.TimeoutException)
 
 
-@pytest.mark.parametrize("metadata", [{"runtime": "verifiers"}, {"created_by": "inspect-ai"}])
-async def test_a_fault_sticks_to_a_frameworks_rollout(cluster, yard, metadata):
-    """After any error verifiers reads the exit code from a file, and Inspect runs the command again."""
-    async with await e2b.AsyncSandbox.create(metadata=metadata) as theirs:
+async def test_a_fault_sticks_to_a_frameworks_rollout(cluster, yard):
+    """After any error verifiers reads the exit code from a file."""
+    async with await e2b.AsyncSandbox.create(metadata={"runtime": "verifiers"}) as theirs:
         command = asyncio.create_task(theirs.commands.run(SCRIPT, user="root"))
         await stall(cluster, yard.sandbox(theirs.sandbox_id))
         with pytest.raises(e2b.SandboxException, match="was interrupted"):
             await command
-        with pytest.raises((e2b.SandboxException, e2b.AuthenticationException)):
+        with pytest.raises(e2b.SandboxException):
             await theirs.files.read("/go")
-        if "created_by" in metadata:  # whose scorers take any kind of timeout for the program's
-            with pytest.raises(e2b.AuthenticationException):
-                await theirs.commands.run("true")
 
 
 async def test_dockers_pause_swallows_no_jobs_fault(cluster, yard, labels):

@@ -19,7 +19,7 @@ def cluster():
 @pytest.fixture(scope="module")
 def shared():
     with contextlib.closing(Cluster()) as one:
-        yield one.start("--e2b-allow", "harbor", memory="3GiB")
+        yield one.start(memory="3GiB")
 
 
 @pytest.fixture

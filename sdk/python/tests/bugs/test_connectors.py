@@ -45,8 +45,8 @@ def test_a_built_image_gets_its_hosts_and_its_resolver(yard, tmp_path, step):
 
 
 @pytest.mark.known
-@pytest.mark.parametrize("name", ["harbor-" + "0" * 32, "jar"])
-def test_a_wildcard_that_matches_one_file_copies_a_file_through_e2b(yard, tmp_path, name):
+def test_a_wildcard_that_matches_one_file_copies_a_file_through_e2b(yard, tmp_path):
+    name = "jar"
     (tmp_path / "app-1.0.jar").write_text("jar")
 
     def kind(source):
@@ -63,7 +63,7 @@ def test_a_wildcard_that_matches_one_file_copies_a_file_through_e2b(yard, tmp_pa
 
 def test_a_copy_to_a_dot_makes_a_directory_through_e2b(yard, tmp_path):
     (tmp_path / "req.txt").write_text("text")
-    lines, name = "FROM base\nCOPY req*.txt /a/.\nCOPY req.txt /b/.", "harbor-" + "1" * 32
+    lines, name = "FROM base\nCOPY req*.txt /a/.\nCOPY req.txt /b/.", "dots"
     e2b.Template.build(e2b.Template(file_context_path=tmp_path).from_dockerfile(lines), name)
     expect("the copies", verdict(yard.create(name).exec, "cat /a/req.txt /b/req.txt"), "texttext")
 

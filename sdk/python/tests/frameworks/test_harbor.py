@@ -16,8 +16,6 @@ from hosts import daemon_of
 
 from forkyard import Client, NotFound
 
-STRICT = Path(__file__).parents[2] / "examples/harbor/strict.yaml"
-
 
 @pytest.fixture(autouse=True)
 def no_sandbox_is_left():
@@ -28,12 +26,12 @@ def no_sandbox_is_left():
 
 def test_page(run_page, tmp_path):
     output = run_page("harbor.md")
-    assert [trial.reward for trial in outcomes(tmp_path / "jobs")] == [1] * 6
+    assert [trial.reward for trial in outcomes(tmp_path / "jobs")] == [1] * 4
     assert "solve.sh" in output and "exit 0 after" in output
 
 
 def write_docker_tasks(tasks):
-    """Tasks whose rewards depend on what Docker does, and that both providers can be given."""
+    """Tasks whose rewards depend on what Docker does."""
     write_task(
         tasks / "variables",
         dockerfile="FROM base\nARG TOKEN=hush\nENV PATH=/opt/bin:$PATH\nRUN echo $TOKEN >/built\n"
@@ -50,13 +48,6 @@ def write_docker_tasks(tasks):
         check="[ -e /bound ]",
     )
     write_task(tasks / "broken", dockerfile="FROM base\nRUN echo because; exit 3\n")
-
-
-def test_rewards_through_e2b(tmp_path):
-    write_docker_tasks(tmp_path / "tasks")
-    found = {trial.task: trial for trial in harbor_run(tmp_path / "tasks", tmp_path / "jobs", "e2b", "-a", "oracle")}
-    assert {task: trial.reward for task, trial in found.items()} == dict(variables=1, unsolved=0, cmd=None, broken=None)
-    assert "CMD or ENTRYPOINT" in found["cmd"].error
 
 
 def test_rewards_natively(tmp_path):
@@ -108,13 +99,12 @@ def tmux_files():
     }
 
 
-def run_terminus(tmp_path, model, provider, trials, in_mid_episode, *flags, config=""):
+def run_terminus(tmp_path, model, trials, in_mid_episode):
     """Terminus keeps a shell in tmux. Once every trial has set a variable there, in_mid_episode is called."""
     task = write_task(
         tmp_path / "task",
         dockerfile="FROM base\nCOPY usr /usr\n",
         files=tmux_files(),
-        config=config,
         check="timeout 60 sh -c 'until grep -x kept /answer; do sleep 0.1; done'",
     )
     everyone = threading.Barrier(trials, action=in_mid_episode, timeout=150)
@@ -128,35 +118,33 @@ def run_terminus(tmp_path, model, provider, trials, in_mid_episode, *flags, conf
 
     agent = ["-a", "terminus-2", "-m", "openai/scripted", "--ak", f"api_base={model(script)}"]
     agent += ["--ak", "record_terminal_session=false"]
-    return harbor_run(task, tmp_path / "jobs", provider, "-k", str(trials), *agent, *flags)
+    return harbor_run(task, tmp_path / "jobs", NATIVE, "-k", str(trials), *agent)
 
 
 def all_ids(yard):
     return [box.id for box in yard.sandboxes()]
 
 
-@pytest.mark.parametrize(("provider", "count"), [(NATIVE, 16), ("e2b", 4)])
-def test_episodes_survive_a_pause(tmp_path, model, provider, count):
+def test_episodes_survive_a_pause(tmp_path, model):
     paused = []
     with Client() as yard:
-        trials = run_terminus(tmp_path, model, provider, count, lambda: paused.extend(yard.pause(all_ids(yard))))
-    assert [(trial.reward, trial.error) for trial in trials] == [(1, "")] * count
-    assert len(paused) == count
+        trials = run_terminus(tmp_path, model, 16, lambda: paused.extend(yard.pause(all_ids(yard))))
+    assert [(trial.reward, trial.error) for trial in trials] == [(1, "")] * 16
+    assert len(paused) == 16
 
 
-@pytest.mark.parametrize(("provider", "flags"), [(NATIVE, ()), ("e2b", ("-c", STRICT))])
-def test_a_sandbox_that_is_gone_is_not_scored(tmp_path, model, provider, flags):
+def test_a_sandbox_that_is_gone_is_not_scored(tmp_path, model):
     with Client() as yard:
-        (trial,) = run_terminus(tmp_path, model, provider, 1, lambda: yard.destroy(all_ids(yard)), *flags)
+        (trial,) = run_terminus(tmp_path, model, 1, lambda: yard.destroy(all_ids(yard)))
     assert trial.reward is None
     assert not json.loads((trial.directory / "result.json").read_text())["exception_info"]["policy"]["has_valid_reward"]
 
 
-def run_oracle(tmp_path, provider, in_mid_command, *flags, config=""):
+def run_oracle(tmp_path, in_mid_command, config=""):
     """Calls in_mid_command with the trial's sandbox while its solution waits for the file /go."""
     task = write_task(tmp_path / "task", solution="touch /began; until [ -e /go ]; do sleep 0.05; done", config=config)
     with Client() as yard, ThreadPoolExecutor(1) as thread:
-        job = thread.submit(harbor_run, task, tmp_path / "jobs", provider, "-a", "oracle", *flags)
+        job = thread.submit(harbor_run, task, tmp_path / "jobs", NATIVE, "-a", "oracle")
         begun = None
         while not begun and not job.done():
             time.sleep(0.05)
@@ -170,7 +158,7 @@ def run_oracle(tmp_path, provider, in_mid_command, *flags, config=""):
 
 
 def test_a_timeout_during_a_pause_is_not_scored(tmp_path):
-    trial = run_oracle(tmp_path, NATIVE, lambda box: box.pause(hold=True), config="[agent]\ntimeout_sec = 8\n")
+    trial = run_oracle(tmp_path, lambda box: box.pause(hold=True), config="[agent]\ntimeout_sec = 8\n")
     assert trial.reward is None and trial.error.startswith("AgentTimeoutError")
 
 
@@ -230,8 +218,7 @@ def test_a_steps_timeout_after_a_pause_leaves_no_valid_reward(tmp_path, monkeypa
     assert trial.reward is None and trial.error.startswith("RuntimeRequestError")
 
 
-@pytest.mark.parametrize(("provider", "flags"), [(NATIVE, ()), ("e2b", ("-c", STRICT)), ("e2b", ())])
-def test_a_host_that_stands_still_is_not_scored(tmp_path, cluster, provider, flags):
+def test_a_host_that_stands_still_is_not_scored(tmp_path, cluster):
     def stall(box):
         daemon = daemon_of(cluster, box.info().host)
         os.kill(daemon, signal.SIGSTOP)
@@ -239,12 +226,11 @@ def test_a_host_that_stands_still_is_not_scored(tmp_path, cluster, provider, fla
         os.kill(daemon, signal.SIGCONT)
         box.write("/go", "")
 
-    trial = run_oracle(tmp_path, provider, stall, *flags)
+    trial = run_oracle(tmp_path, stall)
     assert trial.reward is None and "interrupted" in trial.error
 
 
-@pytest.mark.parametrize("gateway_flags", [[]])
-def test_through_e2b_a_task_is_refused_by_default(tmp_path, only_second_gateway):
+def test_through_e2b_a_task_is_refused(tmp_path):
     compose = "services: {web: {image: base, command: python3 -m http.server 8000}}"
     task = write_task(tmp_path / "task", files={"docker-compose.yaml": compose}, check="curl -sf web:8000")
     (trial,) = harbor_run(task, tmp_path / "jobs", "e2b", "-a", "oracle")

@@ -40,7 +40,7 @@ async def sandbox_env(request, tmp_path):
 def test_page(run_page, tmp_path):
     run_page("inspect.md")
     logs = [read_eval_log(str(path)) for path in (tmp_path / "logs").glob("*.eval")]
-    assert sorted(log.eval.sandbox.type for log in logs) == ["e2b", "forkyard"]
+    assert sorted(log.eval.sandbox.type for log in logs) == ["forkyard"]
     for log in logs:
         assert log.status == "success", log.error
         assert [sample.scores["includes"].value for sample in log.samples] == ["C"] * 4
@@ -49,17 +49,7 @@ def test_page(run_page, tmp_path):
         assert yard.sandboxes() == []
 
 
-def test_e2b_refuses_a_cmd(tmp_path):
-    (tmp_path / "Dockerfile").write_text('FROM base\nCMD ["python3", "-m", "http.server"]\n')
-    task = Path(__file__).parents[2] / "examples/inspect/stamp.py"
-    (log,) = inspect_ai.eval(
-        os.path.relpath(task), sandbox=("e2b", str(tmp_path / "Dockerfile")), log_dir=str(tmp_path), display="none"
-    )
-    assert log.status == "error" and "CMD or ENTRYPOINT" in log.error.message
-
-
-@pytest.mark.parametrize("gateway_flags", [[]])
-def test_through_e2b_a_task_is_refused_by_default(tmp_path, only_second_gateway):
+def test_through_e2b_a_task_is_refused(tmp_path):
     (tmp_path / "Dockerfile").write_text("FROM base\nARG FLAG=hush\n")
     task = Path(__file__).parents[2] / "examples/inspect/stamp.py"
     (log,) = inspect_ai.eval(

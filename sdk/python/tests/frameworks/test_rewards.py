@@ -26,8 +26,6 @@ from forkyard import AsyncClient, Client, ForkyardError
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
-STRICT = ("-c", Path(__file__).parents[2] / "examples/harbor/strict.yaml")
-
 
 @pytest.fixture(autouse=True)
 def slow_agents(monkeypatch):
@@ -56,57 +54,22 @@ def test_passing_ones_own_memory_limit_is_scored(tmp_path):
     solution = "exec python3 -c 'b\"x\" * (1 << 30)'"
     task = write_task(tmp_path / "task", config="[environment]\nmemory_mb = 256\n", solution=solution, check="false")
     assert reward(task, NATIVE, "-a", "oracle") == 0
-    assert (got := reward(task, "e2b", "-a", "oracle", *STRICT)) == 0, f"through E2B, the reward is {got}"
 
 
-@pytest.mark.bug("CL-13", "through E2B, the reward is 0")
 def test_a_task_of_several_containers_is_not_scored_as_failed(tmp_path):
     compose = "services: {web: {image: base, command: python3 -m http.server 8000}}"
     task = write_task(tmp_path / "task", files={"docker-compose.yaml": compose}, check="curl -sf web:8000")
     assert reward(task, NATIVE, "-a", "oracle") is None
-    assert (got := reward(task, "e2b", "-a", "oracle", *STRICT)) != 0, f"through E2B, the reward is {got}"
 
 
-def test_a_fault_is_not_scored_through_e2b(cluster, tmp_path):
-    def stall(box):
-        daemon = daemon_of(cluster, box.info().host)
-        os.kill(daemon, signal.SIGSTOP)
-        time.sleep(2)
-        os.kill(daemon, signal.SIGCONT)
-
-    trial = write_task(tmp_path / "task", check="[ -e /solved ]"), "e2b", "-a", "slow_agents:TwoSteps"
-    assert reward(*trial) == 1
-    assert (got := reward(*trial, meanwhile=stall)) != 0, f"without strict.yaml, the reward is {got}"
-
-
-@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
-def test_a_separate_verifier_scores_no_fault_through_e2b(cluster, tmp_path, fault):
-    def harm(box):
-        daemon = daemon_of(cluster, box.info().host)
-        os.kill(daemon, fault)
-        time.sleep(2)
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(daemon, signal.SIGCONT)
-
-    config = 'artifacts = ["/tmp/answer"]\n[verifier]\nenvironment_mode = "separate"\n'
-    solution = "touch /began; sleep 4; echo 42 >/tmp/answer"
-    task = write_task(tmp_path / "task", config=config, solution=solution, check="grep 42 /tmp/answer")
-    assert reward(task, "e2b", "-a", "oracle") == 1
-    assert (got := reward(task, "e2b", "-a", "oracle", meanwhile=harm)) is None, f"the reward is {got}"
-
-
-@pytest.mark.parametrize(
-    "provider",
-    [NATIVE, pytest.param("e2b", marks=pytest.mark.bug("CL-13", "of its 20 s, the reward is 0", sometimes=True))],
-)
-def test_harbors_own_timeout_after_a_pause_is_not_scored(tmp_path, provider):
+def test_harbors_own_timeout_after_a_pause_is_not_scored(tmp_path):
     def preempt(box):
         box.pause(hold=True)
         time.sleep(17)
         box.resume()
 
     task = write_task(tmp_path / "task", config="[agent]\ntimeout_sec = 20\n", check="[ -e /solved ]")
-    trial = task, provider, "-a", "slow_agents:Thinker"
+    trial = task, NATIVE, "-a", "slow_agents:Thinker"
     assert reward(*trial) == 1
     assert (got := reward(*trial, meanwhile=preempt)) != 0, f"paused for 17 of its 20 s, the reward is {got}"
 
@@ -127,16 +90,13 @@ def sample_sees(directory, provider, script, file="Dockerfile"):
     return log.samples[0].output.completion if log.status == "success" else "refused"
 
 
-@pytest.mark.bug("CL-14", "through E2B, the sample reads hush")
 def test_a_sample_cannot_read_an_arg(tmp_path):
     (task := tmp_path / "task").mkdir()
     (task / "Dockerfile").write_text("FROM base\nARG FLAG=hush\nRUN echo $FLAG | sha256sum >/tmp/sum\n")
     assert sample_sees(task, "forkyard", "echo ${FLAG-unset}") == "unset"
-    assert (got := sample_sees(task, "e2b", "echo ${FLAG-unset}")) != "hush", f"through E2B, the sample reads {got}"
 
 
-@pytest.mark.parametrize("provider", ["forkyard", "e2b"])
-def test_a_lost_sandbox_is_no_timeout_to_a_scorer(cluster, tmp_path, provider):
+def test_a_lost_sandbox_is_no_timeout_to_a_scorer(cluster, tmp_path):
     (tmp_path / "task").mkdir()
     (dockerfile := tmp_path / "task/Dockerfile").write_text("FROM base\n")
 
@@ -161,7 +121,7 @@ def test_a_lost_sandbox_is_no_timeout_to_a_scorer(cluster, tmp_path, provider):
 
             return run_tests
 
-        task = inspect_ai.Task([Sample(input="-")], scorer=verify(), sandbox=(provider, str(dockerfile)))
+        task = inspect_ai.Task([Sample(input="-")], scorer=verify(), sandbox=("forkyard", str(dockerfile)))
         (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path / "logs"), display="none")
         return None if log.samples[0].error else log.samples[0].scores["verify"].value
 
@@ -177,10 +137,7 @@ def test_a_second_run_gets_the_task_as_it_now_is(tmp_path):
         assert (got := sample_sees(task, "forkyard", "cat /data")) == run, f"the {run} run reads {got}"
 
 
-@pytest.mark.parametrize(
-    "provider", ["forkyard", pytest.param("e2b", marks=pytest.mark.bug("UK-14", "of its 10 s, the score is I"))]
-)
-def test_inspects_own_time_limit_after_a_pause_is_not_scored(tmp_path, provider):
+def test_inspects_own_time_limit_after_a_pause_is_not_scored(tmp_path):
     (tmp_path / "task").mkdir()
     (dockerfile := tmp_path / "task/Dockerfile").write_text("FROM base\n")
 
@@ -200,7 +157,7 @@ def test_inspects_own_time_limit_after_a_pause_is_not_scored(tmp_path, provider)
 
             return solve
 
-        samples, where = [Sample(input="-", target="solved")], (provider, str(dockerfile))
+        samples, where = [Sample(input="-", target="solved")], ("forkyard", str(dockerfile))
         task = inspect_ai.Task(samples, solver=think(), scorer=includes(), sandbox=where, time_limit=10)
         (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path / "logs"), display="none")
         return None if log.samples[0].error else log.samples[0].scores["includes"].value
@@ -359,53 +316,6 @@ def test_inspects_own_time_limit_after_the_host_is_cut_from_the_gateway_is_not_s
     assert (got := score(9)) != "I", f"with its host cut off, the score is {got}"
 
 
-@pytest.mark.bug("GK-1", "held for 70 of its 900 s, the reward is 0")
-def test_harbor_scores_no_hold_of_over_a_minute_through_e2b(tmp_path):
-    def preempt(seconds):
-        def hold(box):
-            box.pause(hold=True)
-            time.sleep(seconds)
-            box.resume()
-
-        return hold
-
-    task = write_task(tmp_path / "task", config="[agent]\ntimeout_sec = 900\n", check="[ -e /solved ]")
-    trial = task, "e2b", "-a", "slow_agents:Thinker", *STRICT
-    assert reward(*trial, meanwhile=preempt(20)) == 1
-    assert (got := reward(*trial, meanwhile=preempt(70))) != 0, f"held for 70 of its 900 s, the reward is {got}"
-
-
-@pytest.mark.bug("GK-1", "after a hold of 70 s, the score is I")
-def test_inspect_scores_no_hold_of_over_a_minute_through_e2b(tmp_path):
-    (tmp_path / "task").mkdir()
-    (dockerfile := tmp_path / "task/Dockerfile").write_text("FROM base\n")
-
-    def score(seconds):
-        @scorer(metrics=[])
-        def verify():
-            async def run_tests(state, target):
-                await sandbox().exec(["true"])
-                with Client() as yard:
-                    yard.pause(ids := [(await sandbox().connection()).container], hold=True)
-                    resumed = background(lambda: (time.sleep(seconds), yard.resume(ids)))
-                    try:
-                        await sandbox().exec(["true"], timeout=600, timeout_retry=False)
-                    except TimeoutError:
-                        return Score(value="I")
-                    finally:
-                        await asyncio.wrap_future(resumed)
-                return Score(value="C")
-
-            return run_tests
-
-        task = inspect_ai.Task([Sample(input="-")], scorer=verify(), sandbox=("e2b", str(dockerfile)))
-        (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path / "logs"), display="none")
-        return None if log.samples[0].error else log.samples[0].scores["verify"].value
-
-    assert score(5) == "C"
-    assert (got := score(70)) != "I", f"after a hold of 70 s, the score is {got}"
-
-
 def test_a_separate_verifier_sees_which_artifact_is_newer(tmp_path):
     """The answer is an edit of a source file. The verifier builds it, as make does, if the program is older."""
     build = "echo wrong >main.c && touch $(seq -f object%g 20) && cp main.c program"
@@ -416,7 +326,6 @@ def test_a_separate_verifier_sees_which_artifact_is_newer(tmp_path):
         solution="sleep 2; echo right >/app/main.c",
         check="cd /app; if [ main.c -nt program ]; then cp main.c program; fi; grep right program",
     )
-    assert reward(task, "e2b", "-a", "oracle") == 1
     assert (got := reward(task, NATIVE, "-a", "oracle")) == 1, f"with our provider, the reward is {got}"
 
 
