@@ -5620,8 +5620,10 @@ type Exit struct {
 	WantedInput bool `protobuf:"varint,76,opt,name=wanted_input,json=wantedInput,proto3" json:"wanted_input,omitempty"`
 	// As time(1) gives them: the CPU time of its first process and of all that were waited for, and the largest resident set among them.
 	// The latter counts from the last time that the sandbox was restored.
-	CpuUs         uint64 `protobuf:"varint,150,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
-	PeakMemory    uint64 `protobuf:"varint,151,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
+	CpuUs      uint64 `protobuf:"varint,150,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	PeakMemory uint64 `protobuf:"varint,151,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
+	// For how long its host waited for the rest of its output after its first process had ended. It is never stored, so a pause drops it.
+	EndingUs      *int64 `protobuf:"varint,200,opt,name=ending_us,json=endingUs,proto3,oneof" json:"ending_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5729,6 +5731,13 @@ func (x *Exit) GetCpuUs() uint64 {
 func (x *Exit) GetPeakMemory() uint64 {
 	if x != nil {
 		return x.PeakMemory
+	}
+	return 0
+}
+
+func (x *Exit) GetEndingUs() int64 {
+	if x != nil && x.EndingUs != nil {
+		return *x.EndingUs
 	}
 	return 0
 }
@@ -6088,13 +6097,14 @@ type Stalled struct {
 	Reason      string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	// All the time that the platform took, for any cause but own_us. It is the larger of what the command lost, and of what its sandbox has
 	// lost since the previous result, so it also covers background jobs and pauses between commands.
-	TotalUs int64 `protobuf:"varint,200,opt,name=total_us,json=totalUs,proto3" json:"total_us,omitempty"`
+	TotalUs int64 `protobuf:"varint,200,opt,name=total_us,json=totalMicros,proto3" json:"total_us,omitempty"`
 	// The platform cut a connection of its sandbox during the command, or since the previous result.
 	ConnectionCut bool `protobuf:"varint,201,opt,name=connection_cut,json=connectionCut,proto3" json:"connection_cut,omitempty"`
-	// What the command lost while it ran, for any cause but own_us. Its wait to start is left out. ExecRequest.max_lost_us bounds this.
-	SinceStartUs int64 `protobuf:"varint,202,opt,name=since_start_us,json=sinceStartUs,proto3" json:"since_start_us,omitempty"`
+	// What the command, or another in its sandbox, lost while it ran, for any cause but own_us. Its wait to start is left out.
+	// ExecRequest.max_lost_us bounds this.
+	SinceStartUs int64 `protobuf:"varint,202,opt,name=since_start_us,json=sinceStartMicros,proto3" json:"since_start_us,omitempty"`
 	// The bound that applied. It is unset if none was asked for, or if the host or a gateway is too old to know of bounds.
-	MaxLostUs     *int64 `protobuf:"varint,203,opt,name=max_lost_us,json=maxLostUs,proto3,oneof" json:"max_lost_us,omitempty"`
+	MaxLostUs     *int64 `protobuf:"varint,203,opt,name=max_lost_us,json=maxLostMicros,proto3,oneof" json:"max_lost_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8213,7 +8223,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cut\x18+ \x01(\bR\x03cut\x12\x12\n" +
 	"\x04gone\x18, \x01(\bR\x04gone\x12\x16\n" +
 	"\x06unsent\x18- \x01(\bR\x06unsent\x12\x10\n" +
-	"\x03fed\x18< \x01(\x04R\x03fed\"\xef\x02\n" +
+	"\x03fed\x18< \x01(\x04R\x03fed\"\xa0\x03\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -8227,7 +8237,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fwanted_input\x18L \x01(\bR\vwantedInput\x12\x16\n" +
 	"\x06cpu_us\x18\x96\x01 \x01(\x04R\x05cpuUs\x12 \n" +
 	"\vpeak_memory\x18\x97\x01 \x01(\x04R\n" +
-	"peakMemory\"\x93\x01\n" +
+	"peakMemory\x12!\n" +
+	"\tending_us\x18\xc8\x01 \x01(\x03H\x00R\bendingUs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_ending_us\"\x93\x01\n" +
 	"\n" +
 	"CommandLog\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.LogEntryR\aentries\x12\x18\n" +
@@ -8261,7 +8274,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"stdoutSize\x12\x1f\n" +
 	"\vstderr_size\x18\t \x01(\x04R\n" +
 	"stderrSize\x12\x11\n" +
-	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\"\x97\x03\n" +
+	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\"\xa3\x03\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
@@ -8271,11 +8284,11 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06own_us\x18\x06 \x01(\x03R\x05ownUs\x12\x15\n" +
 	"\x06cpu_us\x182 \x01(\x03R\x05cpuUs\x12 \n" +
 	"\vinterrupted\x18\a \x01(\bR\vinterrupted\x12\x16\n" +
-	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1a\n" +
-	"\btotal_us\x18\xc8\x01 \x01(\x03R\atotalUs\x12&\n" +
-	"\x0econnection_cut\x18\xc9\x01 \x01(\bR\rconnectionCut\x12%\n" +
-	"\x0esince_start_us\x18\xca\x01 \x01(\x03R\fsinceStartUs\x12$\n" +
-	"\vmax_lost_us\x18\xcb\x01 \x01(\x03H\x00R\tmaxLostUs\x88\x01\x01B\x0e\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1e\n" +
+	"\btotal_us\x18\xc8\x01 \x01(\x03R\vtotalMicros\x12&\n" +
+	"\x0econnection_cut\x18\xc9\x01 \x01(\bR\rconnectionCut\x12)\n" +
+	"\x0esince_start_us\x18\xca\x01 \x01(\x03R\x10sinceStartMicros\x12(\n" +
+	"\vmax_lost_us\x18\xcb\x01 \x01(\x03H\x00R\rmaxLostMicros\x88\x01\x01B\x0e\n" +
 	"\f_max_lost_us\"\x98\x02\n" +
 	"\rAttachRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
@@ -8857,6 +8870,7 @@ func file_api_yard_proto_init() {
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
+	file_api_yard_proto_msgTypes[61].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[66].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
