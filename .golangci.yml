@@ -224,6 +224,7 @@ linters:
           deny: *upwards
           allow:
             - github.com/forkyard/forkyard/api
+            - github.com/forkyard/forkyard/internal/level
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/sandbox/budget

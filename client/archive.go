@@ -25,7 +25,7 @@ type Place struct {
 // An AddFunc adds an entry to an archive. Only a regular file has content.
 type AddFunc func(h *tar.Header, content io.Reader) error
 
-// WriteArchive unpacks the entries that fill adds, in their order. A host of an older release makes it Incompatible.
+// WriteArchive unpacks the entries that fill adds, in their order.
 func (s *Sandbox) WriteArchive(ctx context.Context, to Place, fill func(AddFunc) error) error {
 	var last *api.GuestResponse
 	w := &archiveWriter{send: func(piece []byte) (err error) {
@@ -100,7 +100,7 @@ func (w *archiveWriter) flush() error {
 	return w.send(w.piece.Bytes())
 }
 
-// ReadArchive writes a tar of a path to w, as Guest.ReadArchive describes. A host of an older release makes it Incompatible.
+// ReadArchive writes a tar of a path to w, as Guest.ReadArchive describes.
 func (s *Sandbox) ReadArchive(ctx context.Context, path string, w io.Writer) error {
 	req := s.pathRequest(path)
 	out := tap{to: w}

@@ -46,3 +46,22 @@ the raise may finish its deletions. That is safe: a pack that no root reached th
 the test now registers a member that never renews.
 One run then lost its frozen janitor, with nothing in its log, at the moment when the shell that had started the test in the background exited. A stopped `sleep` died of `SIGHUP` in the same way.
 Old roles now have process groups of their own, as those of `up` do.
+
+## Only neighbouring releases mix
+At 0.2.0 the code wrote three levels. 38 checks in 33 files, a second way to copy files in builds, and a writer of the first edition of stubs existed so that builds before 0.2.0 could run beside it.
+Every change for speed would have had to work in all three modes. They are deleted, and a build now writes only its own level and the last release's, as etcd does. Every reader stays.
+Users lose a rolling upgrade that skips a release. They can stop the cluster instead, which pauses its sandboxes.
+
+A role raises a cluster that is below level 3 as it opens the ledger. The hard part is to know whether older roles still run, as no janitor of the new build can have marked them dead.
+
+| Option | Outcome |
+|---|---|
+| Refuse as `raise-level` does, by the list of members and gateways | Rejected. A stopped gateway is listed for a day, and only a running gateway removes it. A host that crashed stays live until a janitor runs. The new build could never start. |
+| Always force | Rejected. An operator who upgrades one role at a time, as before, would lose every running sandbox. |
+| A flag that forces | Rejected. Every upgrade that skips a release would need it, so it would protect nobody. |
+| Watch the members' renewals for twice the time in which a janitor would fence them | **Used.** A member that stays silent for so long would have been failed over anyway. Gateways count only if some member runs, since a gateway alone holds nothing. |
+
+The raise used to write its bar on every attempt, and to require that revision in its last step. With hundreds of roles starting together, each would have made the others begin again. Now it writes the bar only if it is missing.
+`raise-level` also passes over the gateways that an earlier raise has shut out, or their entries would have held up the next raise for a day.
+
+Three tests of `internal/sandbox` made level 1's saves with this build's own writer. The one that matters, that such processes keep their numbers and get stubs of both editions, now uses the real 4cffd5c6 in `test/upgrade`.

@@ -172,10 +172,8 @@ func (b *Builder) run(ctx context.Context, parent Layer, step Step, key string) 
 	return made, err
 }
 
-// endProcessesScript fails to signal only once every other process is gone. The rest is for a host of level 1, which ignores RemoveIpc.
-const endProcessesScript = `while kill -KILL -1 2>/dev/null; do :; done
-PATH=/usr/bin:/bin; exec 2>/dev/null
-ipcs | while read -r key id owner rest; do case $key in 0x*) setpriv --reuid "$owner" ipcrm -a || ipcrm -a;; esac; done; :`
+// endProcessesScript fails to signal only once every other process is gone.
+const endProcessesScript = `while kill -KILL -1 2>/dev/null; do :; done`
 
 func runStep(ctx context.Context, box *client.Sandbox, step Step) error {
 	if step.Run == nil {

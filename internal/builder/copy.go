@@ -92,11 +92,7 @@ func (c *copier) extract(ctx context.Context, dir string, entries map[string]*en
 	listed := maps.Clone(entries)
 	maps.DeleteFunc(listed, func(_ string, e *entry) bool { return e.implied })
 	to := client.Place{Path: dir, User: user, KeepOwners: true, Links: api.WriteArchiveRequest_FOLLOW}
-	err := c.box.WriteArchive(ctx, to, func(add client.AddFunc) error { return c.addEntries(listed, keepOwners, add) })
-	if api.KindOf(err) == api.Incompatible {
-		return c.extractByTar(ctx, dir, entries, keepOwners)
-	}
-	return err
+	return c.box.WriteArchive(ctx, to, func(add client.AddFunc) error { return c.addEntries(listed, keepOwners, add) })
 }
 
 func (c *copier) addEntries(entries map[string]*entry, keepOwners bool, add client.AddFunc) error {
@@ -236,9 +232,7 @@ func (d *dockerBuild) fetchSource(ctx context.Context, box *client.Sandbox, name
 	defer archive.Close()
 	go func() { w.CloseWithError(box.ReadArchive(ctx, name, w)) }()
 	files, err := readTar(archive, d.Context.account, true)
-	if api.KindOf(err) == api.Incompatible {
-		return d.fetchByTar(ctx, box, name)
-	} else if err != nil {
+	if err != nil {
 		return source{}, err
 	}
 	if files.entries["."].implied {
@@ -266,7 +260,7 @@ func glob(ctx context.Context, box *client.Sandbox, pattern string) ([]string, e
 		}
 		for _, e := range entries {
 			name := path.Join(dir, e.ExactName())
-			if matched, _ := path.Match(path.Base(pattern), e.ExactName()); matched && name != transferFile {
+			if matched, _ := path.Match(path.Base(pattern), e.ExactName()); matched {
 				matches, size = append(matches, name), size+bytesPerVariable+len(name)
 			}
 			if size > maxMatches {

@@ -66,7 +66,7 @@ func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.
 
 // Resume implements Yard.
 func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
-	if err := g.checkLevelTwo(&api.Spec{Services: req.Services}); err != nil {
+	if err := api.CheckServices(req.Services); err != nil {
 		return err
 	}
 	ctx = phase.Begin(ctx)

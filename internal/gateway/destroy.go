@@ -11,7 +11,6 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 // A host has quickDestroy, and quickDestroyEach for each sandbox of the round, as all share etcd, before its own get tombstones.
@@ -42,7 +41,7 @@ func (g *Gateway) destroyRound(ctx context.Context, req *api.BatchRequest, recor
 func (g *Gateway) destroyIdle(ctx context.Context, records []*ledger.Sandbox, report report) (left []*ledger.Sandbox) {
 	live := map[*peer][]string{}
 	for _, r := range records {
-		if owner, known := g.members.Get(r.Incarnation); known && !r.Destroyed && owner.Level >= level.Two && g.state(owner) == "live" {
+		if owner, known := g.members.Get(r.Incarnation); known && !r.Destroyed && g.state(owner) == "live" {
 			p := g.peer(owner)
 			live[p] = append(live[p], r.ID)
 		}

@@ -60,7 +60,6 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 		checkDuration("ttl", req.Ttl, maxTTL), checkDuration("queue", req.Queue, maxQueue)); err != nil {
 		return nil, err
 	}
-	g.keepToLevel(req.Spec)
 	timing := &api.Timing{}
 	deadline := time.Now().Add(req.Queue.AsDuration())
 	for {
@@ -111,7 +110,7 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	}
 	spec, labels := inherit(from.spec, req.Spec), merged(from.labels, req.Labels)
 	// The ledger bounds the labels, as it did the snapshot's: whatever was saved can be forked.
-	if err := cmp.Or(checkSpec(spec), g.checkLevelTwo(spec)); err != nil {
+	if err := cmp.Or(checkSpec(spec), checkSavesAndServices(spec)); err != nil {
 		return nil, 0, err
 	}
 	timing.EtcdUs += lap(&began)

@@ -9,18 +9,9 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 const maxGrafts, maxGraftPath = 16, 4096
-
-// needsLevelTwo refuses what an older build would drop or misread.
-func (g *Gateway) needsLevelTwo(what string) error {
-	if g.ledger.Level() < level.Two {
-		return invalid("%s cannot be used until the cluster's level has been raised", what)
-	}
-	return nil
-}
 
 // cleanGrafts also puts each before those beneath it.
 func cleanGrafts(grafts []*api.Graft) error {
@@ -58,9 +49,7 @@ func (g *Gateway) graftedSource(ctx context.Context, req *api.ForkRequest) (sour
 	if err != nil || len(req.Grafts) == 0 {
 		return from, err
 	}
-	if err = cleanGrafts(req.Grafts); err == nil {
-		err = g.needsLevelTwo("grafts")
-	}
+	err = cleanGrafts(req.Grafts)
 	for _, graft := range req.Grafts {
 		if name := graft.GetImage(); name != "" && err == nil {
 			_, err = g.imageToStart(ctx, name) // which pulls it

@@ -52,11 +52,6 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 	if err := checkLabels(req.SnapshotLabels); err != nil {
 		return err
 	}
-	if req.Keep != nil || req.Shell != "" {
-		if err := g.needsLevelTwo("keep and shell"); err != nil {
-			return err
-		}
-	}
 	f := follower{target: req.Target, stdout: &req.StdoutOffset, stderr: &req.StderrOffset, begun: req.Begun, starts: true}
 	req.HasItsStdin = true
 	f.onStarted = func(*api.Started) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 // DeleteImage implements Yard.
@@ -114,13 +113,6 @@ func (g *Gateway) nameImage(ctx context.Context, req *api.NameImageRequest, once
 	}
 }
 
-// keepToLevel leaves out of a new spec what the cluster's level cannot store.
-func (g *Gateway) keepToLevel(spec *api.Spec) {
-	if startup := spec.GetStartup(); startup != nil && g.ledger.Level() < level.Three {
-		startup.StopSignal = ""
-	}
-}
-
 // ImportImage implements Yard, by handing the archive to a host.
 func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.ImportImageRequest]) (*api.Image, error) {
 	if !in.Receive() {
@@ -129,7 +121,6 @@ func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.
 	if err := cmp.Or(checkSpec(in.Msg().Spec), checkManifest(in.Msg().Manifest)); err != nil {
 		return nil, err
 	}
-	g.keepToLevel(in.Msg().Spec)
 	return g.putImage(ctx, in.Msg().Name, in.Msg().Key, in.Msg().Repeat, func(string) (*api.Image, error) {
 		image, err := g.importOnHost(ctx, in)
 		return image, unlessCut(in, err)

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/wire/mux"
 )
 
@@ -12,7 +11,7 @@ import (
 func (g *Gateway) multiplexed(handler http.Handler) http.Handler {
 	return mux.Server{
 		Handler: handler,
-		Offered: func(r *http.Request) bool { return g.ledger.Level() >= level.Two && !e2b.ForSandbox(r) },
+		Offered: func(r *http.Request) bool { return !e2b.ForSandbox(r) },
 		Admit:   g.guard,
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
@@ -62,7 +61,7 @@ func (g *Gateway) pastLogs(ctx context.Context, req *api.PastLogsRequest, only s
 			ctx, cancel := context.WithTimeout(ctx, pastLogsTimeout)
 			defer cancel()
 			res, err := g.peer(host).host.ListPastLogs(ctx, req)
-			if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // an earlier release keeps none
+			if err != nil {
 				return api.Errorf(api.Unavailable, "host %s has not said which logs it keeps: %v", host.Name, err)
 			}
 			mu.Lock()

@@ -83,9 +83,6 @@ func (g *Gateway) Update(ctx context.Context, req *api.UpdateRequest) (*api.Sand
 	if err := cmp.Or(checkTarget(req.Target), checkDuration("ttl", req.Ttl, maxTTL), checkNetwork(req.Network), checkLabels(req.Labels)); err != nil {
 		return nil, err
 	}
-	if err := g.needsLevelTwo("a change of labels"); err != nil && len(req.Labels)+len(req.RemoveLabels) > 0 {
-		return nil, err
-	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey()) // or a try that was given up could land over a later update
 	// A crashed daemon's successor says Moved until the daemon is marked dead.
 	for delay := time.Duration(0); ; delay = min(2*delay+time.Millisecond, longestWait(0)) {

@@ -12,7 +12,6 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, records []*ledger.Sandbox, report report) {
@@ -130,9 +129,6 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 	ids := idsOf(records)
 	if err := g.ledger.CheckRewrite(records...); err != nil {
 		return allFailed(ids, err)
-	}
-	if w.resume.GetSalvaged() && g.ledger.Level() < level.Two { // an older host would return to the last save instead
-		return allFailed(ids, invalid("no files are salvaged until the cluster's level has been raised"))
 	}
 	w.count, w.parent, w.needs, w.packs = len(ids), records[0].Parent, records[0].Needs, ownPacks(records[0].Root)
 	w.limits = records[0].Spec.GetLimits()

@@ -39,7 +39,6 @@ import (
 	"github.com/forkyard/forkyard/internal/host/save"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
@@ -350,7 +349,7 @@ func (h *Host) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", h.config.Keys.Admit(calls, wire.Gateway, wire.Janitor))
 	mux.Handle(cache.PeerPath, h.config.Keys.Admit(h.chunks.Handler(), wire.Host))
-	return wire.ForGateways(h.config.Keys, mux, func() bool { return h.ledger.Level() >= level.Two })
+	return wire.ForGateways(h.config.Keys, mux)
 }
 
 func failureOf(err error) *api.Failure {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -28,11 +27,10 @@ func (h *Host) warmImages() {
 	var images []*ledger.Image
 	var listed string
 	for delay := time.Second; sleep(h.life, delay/2+rand.N(delay)); delay = imagesEvery {
-		stamped := h.ledger.Level() >= level.Two
 		stamp, err := h.ledger.ImagesStamp(h.life)
 		if err == nil && (stamp != listed || listed == "") {
 			listed = ""
-			if images, err = h.ledger.ListImages(h.life); err == nil && stamped {
+			if images, err = h.ledger.ListImages(h.life); err == nil {
 				listed = stamp
 			}
 		}

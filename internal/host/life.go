@@ -13,7 +13,6 @@ import (
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
@@ -414,9 +413,8 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 			if err := h.checkReadable(ctx, snap.Root, snap.Needs); err != nil {
 				return ledger.Commit{}, err
 			}
-			if next.Rollback(snap, req.Target.Key); h.ledger.Level() >= level.Three {
-				next.NoteUndone(snap)
-			}
+			next.Rollback(snap, req.Target.Key)
+			next.NoteUndone(snap)
 			made := &api.Answer{Generation: next.Generation, Snapshot: req.Snapshot}
 			return ledger.Commit{Once: ledger.OnceFor("rollback", req.Target), Answer: made, Holders: []ledger.Record{snap}}, nil
 		})

@@ -105,12 +105,10 @@ func (b bequest) isOf(record *ledger.Sandbox) bool {
 // bequeathing is startOptions for a sandbox whose files are to outlive a crash.
 func (h *Host) bequeathing(record *ledger.Sandbox) sandbox.Options {
 	options, b := startOptions(record), bequest{ID: record.ID, Epoch: record.Epoch, Generation: record.Generation}
-	if h.ledger.Level() >= level.Two {
-		options.Bequeath = func(fd int, remains []byte) (func(), error) {
-			b := b
-			b.Remains = remains
-			return h.bequeath(fd, b)
-		}
+	options.Bequeath = func(fd int, remains []byte) (func(), error) {
+		b := b
+		b.Remains = remains
+		return h.bequeath(fd, b)
 	}
 	return options
 }

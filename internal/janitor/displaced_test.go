@@ -2,12 +2,9 @@ package janitor
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/api/apiconnect"
@@ -72,9 +69,6 @@ func TestARunningSandboxExpiresOnlyIfItsHostAgrees(t *testing.T) {
 		"it agrees":    {func(_ *skewed, req *api.HostBatch) (*api.HostBatch, error) { return req, nil }, 0},
 		"it does not":  {func(*skewed, *api.HostBatch) (*api.HostBatch, error) { return &api.HostBatch{}, nil }, 1},
 		"it is silent": {func(*skewed, *api.HostBatch) (*api.HostBatch, error) { return nil, errFault }, 1},
-		"it is too old to know the question": {func(*skewed, *api.HostBatch) (*api.HostBatch, error) {
-			return nil, connect.NewError(connect.CodeUnimplemented, errors.New("404"))
-		}, 0},
 		"a renewal lands meanwhile": {func(s *skewed, req *api.HostBatch) (*api.HostBatch, error) {
 			box := must(s.ledger.GetSandbox(s.t.Context(), req.Ids[0]))
 			box.RestartTTL()

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -173,9 +172,6 @@ func (e *expiry) judge(ctx context.Context, overdue []*ledger.Sandbox) (doomed [
 				asked.Lives[id] = lives[id]
 			}
 			agreed, err := askHost(ctx, e.Janitor, id, "expiries", apiconnect.HostClient.Overdue, asked, hostTimeout)
-			if connect.CodeOf(err) == connect.CodeUnimplemented { // it is of an earlier release
-				agreed, err = asked, nil
-			}
 			e.mu.Lock()
 			defer e.mu.Unlock()
 			e.silent[id] = err != nil

@@ -49,15 +49,6 @@ func TestARestoreOutlastsAHostThatItHasForgotten(t *testing.T) {
 	})
 }
 
-func TestNoHostExtendsWhileAnOlderJanitorMayRun(t *testing.T) {
-	withMarkedStore(t, func(t *testing.T, etcd *kvtest.Memory, store *bucket) {
-		must(etcd.Txn(t.Context(), kv.Txn{Then: []kv.Op{kv.Delete("fy/level")}}))
-		if _, e, _ := enrol(t, etcd, store); e.Extend(t.Context()) == nil {
-			t.Error("it has extended its term at level 1")
-		}
-	})
-}
-
 func TestOnlyAJanitorWithTheClustersStoreFencesAHost(t *testing.T) {
 	withMarkedStore(t, func(t *testing.T, etcd *kvtest.Memory, store *bucket) {
 		ctx := t.Context()

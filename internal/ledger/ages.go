@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 // An Age says that whatever was written up to Rev is at least that old, by a janitor's monotonic clock. That stays true.
@@ -20,9 +19,9 @@ type Age struct {
 // PutAges leaves ages for the next janitor.
 func (l *Ledger) PutAges(ctx context.Context, ages []Age) error { return l.putAges(ctx, agesKey, ages) }
 
-// PutFineAges is PutAges for more than can be written often. It does nothing before level 3.
+// PutFineAges is PutAges for more than can be written often. It does nothing while etcd is nearly full.
 func (l *Ledger) PutFineAges(ctx context.Context, ages []Age) error {
-	if l.Level() < level.Three || l.Crowded() {
+	if l.Crowded() {
 		return nil
 	}
 	return l.putAges(ctx, fineAgesKey, ages)

@@ -12,7 +12,6 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 const (
@@ -42,7 +41,7 @@ var (
 //
 // If key has been used, Fork returns what Forked does and repeated is true.
 func (l *Ledger) Fork(ctx context.Context, key string, source Record, children []*Sandbox) (_ []*Sandbox, repeated bool, err error) {
-	f, err := newFork(key, source, children, l.BatchBytes/2, l.Level() >= level.Two)
+	f, err := newFork(key, source, children, l.BatchBytes/2, !l.ungrouped)
 	if err != nil {
 		return nil, false, err
 	}

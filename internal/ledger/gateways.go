@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"strings"
 	"time"
 
@@ -28,12 +27,6 @@ const (
 func (l *Ledger) AnnounceGateway(ctx context.Context, address string, ips []string) error {
 	build := fmt.Sprint(version.String(), levelSeparator, level.Top)
 	value := []byte(strings.Join(append([]string{build}, ips...), " "))
-	// Before level 3 all of a machine's gateways had its name. One that still runs announces itself again.
-	if machine, _, err := net.SplitHostPort(address); err == nil {
-		if _, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Delete(gatewayPrefix + machine)}}); err != nil {
-			return err
-		}
-	}
 	seen, err := l.announce(ctx, address, value, nil)
 	if err != nil {
 		return err

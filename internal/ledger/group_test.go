@@ -14,17 +14,17 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
-// aloneAndInGroups runs a test at the level without groups, and at that with them. A fork of thousands takes several transactions in both.
+// aloneAndInGroups runs a test without groups, and with them. A fork of thousands takes several transactions in both.
 func aloneAndInGroups(t *testing.T, test func(*testing.T, func(testing.TB) *fixture)) {
-	for name, at := range map[string]level.Level{"alone": level.One, "groups": level.Two} {
+	for name, grouped := range map[string]bool{"alone": false, "groups": true} {
 		t.Run(name, func(t *testing.T) {
 			test(t, func(t testing.TB) *fixture {
 				f := setUp(t)
-				if f.level.Store(uint32(at)); at == level.Two {
+				f.ungrouped = !grouped
+				if grouped {
 					f.BatchBytes /= GroupSize
 				}
 				return f
@@ -49,15 +49,6 @@ func (f *fixture) wantStored(t *testing.T, all []*Sandbox) {
 		if want := all[i]; got == nil || got.Rev != want.Rev || !slices.Equal(must(got.encode()), must(want.encode())) {
 			t.Fatalf("read %#v, want %#v", got, want)
 		}
-	}
-}
-
-func TestGroupsWaitForTheLevel(t *testing.T) {
-	f := setUpOn(t, kvtest.New())
-	f.level.Store(uint32(level.One))
-	f.wantStored(t, f.fork(16, Sandbox{Incarnation: f.a.ID}))
-	if n := f.count(sandboxPrefix); n != 16 {
-		t.Fatalf("%d records at level 1", n)
 	}
 }
 

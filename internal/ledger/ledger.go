@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // Config says how to reach etcd.
@@ -46,6 +47,9 @@ type Ledger struct {
 	// BatchBytes is about how much goes into one transaction. Tests lower it, so
 	// that small forks take several.
 	BatchBytes int
+
+	// ungrouped is set by tests, to get a record for each sibling, as level 1 stored them.
+	ungrouped bool
 
 	store   kv.Store
 	cluster string
@@ -72,6 +76,7 @@ type Ledger struct {
 }
 
 // Open waits until etcd answers. In an empty one it starts a new cluster, at the top level.
+// It raises a cluster that is below level.Oldest, or fails with an *OlderRolesError if older roles still run there.
 func Open(ctx context.Context, config Config) (*Ledger, error) {
 	var options []kv.Option
 	if config.Login.User != "" {
@@ -102,7 +107,7 @@ func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
-	founding, reads := append(bar(randomName()), putTopLevel()), []kv.Op{kv.Get(clusterKey), kv.Get(levelKey), kv.Get(provisionalKey)}
+	founding, reads := append(bar(randomName(), level.Top), putLevel(level.Top)), []kv.Op{kv.Get(clusterKey), kv.Get(levelKey), kv.Get(provisionalKey)}
 	if config.Provisional {
 		founding = append(founding, kv.Put(provisionalKey, nil))
 	}
@@ -124,6 +129,9 @@ func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 	}
 	if l.lone = len(config.Endpoints) == 1; several {
 		members.Expect(clusterKey, func(value []byte) bool { id, _ := decodeCluster(kv.Pair{Value: value}); return id == l.cluster })
+	}
+	if err := l.raiseToOldest(ctx); err != nil {
+		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
 }

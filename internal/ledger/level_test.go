@@ -3,7 +3,10 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -11,38 +14,40 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 )
 
-// test/upgrade has the same with the real roles of level 1.
-func TestRaisingTheLevelClosesOnlyOlderLanesAndMembers(t *testing.T) {
-	ctx, etcd := t.Context(), kvtest.New()
-	// As a cluster of level 1 is, with one of its hosts at work.
-	laid := must(etcd.Txn(ctx, kv.Txn{Then: []kv.Op{
-		kv.Put(clusterKey, []byte("id")), kv.Put(lanePrefix+"old", mustMarshal(new(recordpb.Lane))),
-		kv.Put(memberPrefix+"old", mustMarshal(&recordpb.Member{Name: "elder", Role: string(Host)})), kv.Put(beatPrefix+"old", mustMarshal(new(recordpb.Lane))),
-	}}))
-	gateway, host := must(OpenStore(ctx, etcd)), must(OpenStore(ctx, etcd))
-	self := must(host.Register(ctx, Member{Name: "new", Role: Host}))
-	if older, ok := errors.AsType[*OlderRolesError](gateway.RaiseLevel(ctx, false)); !ok || fmt.Sprint(older.Roles) != "[host elder]" || gateway.Level() != level.One {
-		t.Fatalf("it gives %v, at level %d", older, gateway.Level())
-	}
-	lane := host.lanes.idle[0].key
-	for range 2 {
-		if err := gateway.RaiseLevel(ctx, true); err != nil {
-			t.Fatal(err)
+// test/upgrade has the same with real roles.
+func TestAnOlderClusterIsRaisedOnceItsMembersHaveStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, etcd := t.Context(), kvtest.New()
+		// As a cluster of level 1 is, with one of its hosts at work.
+		renewal := kv.Put(beatPrefix+"old", nil)
+		laid := must(etcd.Txn(ctx, kv.Txn{Then: []kv.Op{
+			kv.Put(clusterKey, []byte("id")), kv.Put(lanePrefix+"old", mustMarshal(new(recordpb.Lane))), kv.Put(gatewayPrefix+"door", []byte("v0")),
+			kv.Put(memberPrefix+"old", mustMarshal(&recordpb.Member{Name: "elder", Role: string(Host)})), renewal, kv.Put(rosterKey, nil),
+		}}))
+		laneIsOpen := func() bool {
+			return must(etcd.Txn(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(lanePrefix+"old", laid.Rev)}})).Succeeded
 		}
-	}
-	if late := must(etcd.Txn(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(lanePrefix+"old", laid.Rev)}})); late.Succeeded {
-		t.Error("a transaction on the old lane would still land")
-	}
-	if old := must(gateway.GetMember(ctx, "old")); old.State != Dead {
-		t.Errorf("the old host is %v", old.State)
-	}
-	must(host.OpenUpload(ctx, self))
-	if err := host.Renew(ctx, self, nil); err != nil || host.Level() != level.Top || host.lanes.idle[0].key != lane {
-		t.Errorf("the new host is at level %d, or has lost its lane: %v", host.Level(), err)
-	}
-	if later := must(OpenStore(ctx, etcd)); later.ClusterID() != "id" || later.Level() != level.Top {
-		t.Errorf("a later role finds the cluster %q, at level %d", later.ClusterID(), later.Level())
-	}
+		time.AfterFunc(DefaultTerm, func() { must(etcd.Txn(ctx, kv.Txn{Then: []kv.Op{renewal}})) })
+		_, err := OpenStore(ctx, etcd)
+		if older, ok := errors.AsType[*OlderRolesError](err); !ok || fmt.Sprint(older.Roles) != "[host elder gateway door]" || !laneIsOpen() {
+			t.Fatalf("beside a host that renews, it gives %v", err)
+		}
+
+		var roles sync.WaitGroup
+		for range 20 {
+			roles.Go(func() {
+				l := must(OpenStore(ctx, etcd))
+				defer l.Close()
+				if l.ClusterID() != "id" || l.Level() != level.Oldest {
+					t.Errorf("a role finds the cluster %q, at level %d", l.ClusterID(), l.Level())
+				}
+				if old := must(l.GetMember(ctx, "old")); old.State != Dead || laneIsOpen() {
+					t.Errorf("the old host is %v, or a transaction on its lane would still land", old.State)
+				}
+			})
+		}
+		roles.Wait()
+	})
 }
 
 func TestABuildBelowTheClustersLevelDoesNothing(t *testing.T) {

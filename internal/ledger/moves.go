@@ -45,7 +45,7 @@ func (s *Sandbox) Pause(key string, displaced, onHold bool) {
 // Lose records that its host has ended it.
 func (s *Sandbox) Lose(why *api.Failure) { s.Failed, s.Running = why, nil }
 
-// NoteUndone goes with a Rollback, from level 3 on.
+// NoteUndone goes with a Rollback.
 func (s *Sandbox) NoteUndone(to *Snapshot) {
 	after := to.Created
 	if to.Sandbox != s.ID { // it may descend from any of its own, or from none

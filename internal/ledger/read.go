@@ -404,7 +404,7 @@ func (l *Ledger) ListImages(ctx context.Context) ([]*Image, error) {
 	return l.ListImagesWithPrefix(ctx, "")
 }
 
-// ImagesStamp changes whenever a build of level 2 or later writes or deletes an image.
+// ImagesStamp changes whenever an image is written or deleted.
 func (l *Ledger) ImagesStamp(ctx context.Context) (string, error) {
 	reply, err := l.readOne(ctx, kv.Get(imagesKey))
 	return string(reply.One().Value), err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 // Storage is the cluster's account of its store, in bytes before replication.
@@ -36,11 +35,8 @@ func (l *Ledger) GetCapacity(ctx context.Context) (bytes uint64, by string, err 
 	return bytes, string(reply.One().Value[max(n, 0):]), err
 }
 
-// SetCapacityAs is SetCapacity by a janitor. Its name is kept from level 3 on.
+// SetCapacityAs is SetCapacity by a janitor, whose name is kept.
 func (l *Ledger) SetCapacityAs(ctx context.Context, bytes uint64, by string) error {
-	if l.Level() < level.Three {
-		by = ""
-	}
 	ch := new(change)
 	if bytes == 0 {
 		ch.delete(capacityKey)

@@ -11,7 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
-// A fresh mark shows that a process reads what a janitor writes, which it also does on a live replica. So from level 3 on it first
+// A fresh mark shows that a process reads what a janitor writes, which it also does on a live replica. So it first
 // puts an empty object with a random name, its ask. Whoever makes a mark lists those after the raise, and confirms their names with it.
 const (
 	askPrefix = "ask/"

@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"context"
-
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 // HoldCollection stops collection and compaction, or lets them go on. From a hold on, no pack is deleted that a record holds then
@@ -11,13 +9,10 @@ import (
 func (l *Ledger) HoldCollection(ctx context.Context, hold bool, once string) error {
 	ch := new(change)
 	ch.spend(once, nil)
-	switch {
-	case !hold:
-		ch.delete(holdKey)
-	case l.Level() < level.Three:
-		return invalid("an older janitor would ignore the hold; run `forkyard raise-level` first")
-	default:
+	if hold {
 		ch.put(holdKey, nil)
+	} else {
+		ch.delete(holdKey)
 	}
 	_, err := l.apply(ctx, ch)
 	return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger/internal/recordpb"
 	"github.com/forkyard/forkyard/internal/ledger/kv"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
@@ -122,7 +121,7 @@ func (l *Ledger) ProveStore(ctx context.Context, store blob.Store) error {
 	if first.Unclaimed() {
 		l.proof.held.Store(false)
 	}
-	if !l.proof.held.Load() && l.Level() >= level.Three {
+	if !l.proof.held.Load() {
 		return l.askJanitor(ctx, store, first)
 	}
 	l.proof.doubted.CompareAndSwap(nil, &first.Count)

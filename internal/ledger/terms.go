@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
@@ -67,11 +66,8 @@ func (l *Ledger) NewEnrolment(store blob.Store, id IncarnationID, era uint64) *E
 }
 
 // Keep enrols the host, and clears the revocations of suspicions that it has outlived. renew must renew it in etcd.
-// It fails below level 2, where a janitor may fence without revoking. Calls must not overlap.
+// Calls must not overlap.
 func (e *Enrolment) Keep(ctx context.Context, renew func(context.Context) error) error {
-	if e.ledger.Level() < level.Two {
-		return ErrRevoked
-	}
 	var before folder
 	before, err := blob.Names(ctx, e.store, e.folder)
 	if err != nil {
@@ -145,7 +141,7 @@ func (e *Enrolment) Extend(ctx context.Context) error {
 }
 
 // Extends reports whether s may have enrolled.
-func (s Status) Extends() bool { return s.Role == Host && s.Level >= level.Two }
+func (s Status) Extends() bool { return s.Role == Host }
 
 // Revoke calls revoked for each of ids, once every later Extend of it will fail until it has renewed in etcd again.
 // The store must be known to have the cluster's mark.

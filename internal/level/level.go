@@ -2,6 +2,8 @@
 //
 // Invariants:
 //   - A build reads whatever was stored at any level up to Top.
+//   - A build writes only the levels from Oldest to Top, so it runs only beside the release before it. It raises
+//     a cluster that is below Oldest as it starts.
 //   - Nothing is stored or sent that a build of the cluster's level would misread or drop. So builds can be
 //     mixed, and an upgrade can be undone, until the operator raises the level.
 //   - A level that has been released never changes. test/upgrade pins each.
@@ -18,6 +20,11 @@ const (
 	// Three has sandbox state 3, and more fields in records.
 	Three Level = 3
 
+	// Oldest is the lowest that this build writes.
+	Oldest = Three
 	// Top is the highest that this build knows. A new cluster starts there.
 	Top = Three
 )
+
+// OldestRelease is the release that made Oldest.
+const OldestRelease = "0.2.0"

@@ -13,7 +13,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cpuclass"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -205,9 +204,6 @@ func (cs *captures) captureParked(ctx context.Context, sink pack.Sink, leaves bo
 
 func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
 	s := cs.sandbox
-	if s.level < level.Three {
-		at.commands.ForgetShortenedWaits()
-	}
 	var warnings []string
 	if at.leftOut != "" {
 		warnings = append(warnings, at.leftOut)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 )
 
@@ -125,9 +124,5 @@ while True:
 			check(t, err)
 			equal(t, len(log.Entries), want)
 		}
-	})
-	t.Run("LevelOneHasNothingThatItsBuildsLack", func(t *testing.T) {
-		old := y.another(t, 1<<30, Config{Level: func() level.Level { return level.One }})
-		equal(t, old.create(t, nil).sh("cd /sys/fs/cgroup; cat pids.max; ! ls memory.current 2>/dev/null && ! ls /proc/1/fd 2>/dev/null"), "1024\n")
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
@@ -17,7 +16,7 @@ import (
 func (s *Sandbox) Commands() *command.Table { return s.commands }
 
 func (s *Sandbox) newTable(saved *command.CommandTable, child bool) *command.Table {
-	cfg := command.Config{Sandbox: forCommands{s}, ID: s.id, Spec: s.spec, Limits: s.limits, LevelThree: s.level >= level.Three, Stalls: s.stalls, Life: s.life}
+	cfg := command.Config{Sandbox: forCommands{s}, ID: s.id, Spec: s.spec, Limits: s.limits, Level: s.level, Stalls: s.stalls, Life: s.life}
 	return s.rt.commands.NewTable(cfg, saved, child)
 }
 

@@ -31,7 +31,7 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 	if g.inUse, err = process.PathsInUse(state.Processes); err == nil {
 		err = g.addAll(ctx, grafts, sources)
 	}
-	if err == nil && at >= level.Three {
+	if err == nil {
 		err = noteGraftsLeftImage(ctx, r, state, grafts, sources)
 	}
 	if len(state.GraftsLeftImage) > 0 {

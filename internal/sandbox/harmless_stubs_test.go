@@ -5,13 +5,11 @@ import (
 	"os"
 	"testing"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 )
 
 func TestStubsDoNoHarm(t *testing.T) {
 	top := newYard(t)
-	first := top.another(t, 2<<30, Config{Level: func() level.Level { return level.One }})
 	flags, err := os.ReadFile("testdata/flags.c")
 	check(t, err)
 	write := func(name, text string) string { return fmt.Sprintf("cat >%s <<'END'\n%s\nEND\n", name, text) }
@@ -30,12 +28,6 @@ func TestStubsDoNoHarm(t *testing.T) {
 			b.sh(write("/p.c", string(flags)) + build + "echo >/in; /p && rm /in || exit;" + start)
 			equal(t, b.replaceByChild(top).sh(finish), "kept\n")
 		}
-	})
-	t.Run("FlagsAreKeptAtLevelOne", func(t *testing.T) {
-		b := first.create(t, nil)
-		b.sh(write("/p.c", string(flags)) + "gcc -mno-red-zone -o /p /p.c;" + start)
-		check(t, b.Park(t.Context()))
-		equal(t, b.sh(finish), "kept\n")
 	})
 
 	// RT-3.

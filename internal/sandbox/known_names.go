@@ -3,14 +3,10 @@ package sandbox
 import (
 	"net/netip"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 func (s *Sandbox) saveKnownNames() (saved []*KnownName) {
-	if s.level < level.Three {
-		return nil
-	}
 	for _, known := range s.knownNames.All() {
 		saved = append(saved, &KnownName{Name: known.Name, Address: known.Addr.AsSlice()})
 	}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -50,11 +49,10 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	defer closeFile(root)
 	shown := jail.Machine{
 		CPUs: int(s.limits.Cpus), MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
-		HasUsage: s.level >= level.Two,
 	}
 	gauge := newGauge(shown.MemoryBytes)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		ID: s.id, Shown: shown, Live: l.liveFiles(gauge), InitStreams: s.level >= level.Two, OwnDevices: s.level >= level.Three,
+		ID: s.id, Shown: shown, Live: l.liveFiles(gauge),
 		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: s.commands.HearExits(),
 		MemoryBytes: s.Resources.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})

@@ -21,8 +21,7 @@ func (rt *Runtime) levelFor(state *State) level.Level {
 	return max(cluster, level.Level(state.Version))
 }
 
-// convertEarlier makes a state of level 2 of one with processes that 20b9ba7 saved, whatever the cluster's level.
-// Level 1 could not restore it before either, and refuses the sandbox's later saves by their needs.
+// convertEarlier makes a state of level 2 of one with processes that 20b9ba7 saved.
 func convertEarlier(state *State) error {
 	converted, err := process.ConvertEarlier(state.Processes)
 	if converted != nil {

@@ -27,8 +27,6 @@ const (
 	wholeGate = 1 << 30
 	// firstUptime is where the clocks of a sandbox made from an image begin.
 	firstUptime = time.Hour
-	// levelOneProcesses is the default limit of the builds of that level, which could not fork a sandbox with more.
-	levelOneProcesses = 1024
 )
 
 // A Sandbox is resident or parked. It is safe for concurrent use. It has the gate, the stage and the calls itself, and a part for each other concern.

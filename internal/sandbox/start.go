@@ -145,9 +145,6 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 		stalls: rt.stalls.NewMeter(), gate: semaphore.NewWeighted(wholeGate), network: spec.Network, idleSince: time.Now(),
 	}
 	s.life, s.finish = context.WithCancelCause(context.Background())
-	if s.level < level.Two && spec.Limits.GetProcesses() == 0 {
-		s.limits.Processes = levelOneProcesses
-	}
 	s.fromImage, s.leftImage = opts.FromImage, leaveImage(state, opts.FromImage)
 	s.graftsLeftImage = state.GraftsLeftImage
 	if !opts.FromImage || state.Needs != "" { // without needs it has no processes

@@ -9,40 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 )
 
-// listEditions prints the magic words of the pages of stubs in the process that is named in /pid.
-const listEditions = `python3 -c '
-pid = int(open("/pid").read())
-memory, found = open(f"/proc/{pid}/mem", "rb", 0), set()
-for fields in map(str.split, open(f"/proc/{pid}/maps")):
-    if fields[1] == "r-xp" and len(fields) == 5:
-        memory.seek(int(fields[0].split("-")[0], 16))
-        found.add(memory.read(8).decode())
-print(sorted(found), end="")'`
-
 func TestStubsAtAStart(t *testing.T) {
 	top := newYard(t)
-	first := top.another(t, 2<<30, Config{Level: func() level.Level { return level.One }})
-	const numbers = `os.stat("/in")[1:3]`
 	constant := strconv.Itoa(stubs.ConstantDevice)
-
-	t.Run("ProcessesOfLevelOneKeepTheirNumbers", func(t *testing.T) {
-		b := first.create(t, nil)
-		ask := b.startAsking()
-		want := ask(b, numbers)
-		equal(t, b.sh(listEditions), "[]")
-		b = b.replaceByChild(first)
-		equal(t, b.sh(listEditions), "['fy stubs']")
-		for range 3 {
-			b = b.replaceByChild(top)
-			equal(t, ask(b, numbers), want)
-		}
-		equal(t, b.sh(listEditions), "['fy stub2', 'fy stubs']")
-		equal(t, b.sh("stat --printf %d /in"), constant)
-	})
 
 	t.Run("AProgramThatIsCapturedBeforeItBeginsIsShownConstantNumbers", func(t *testing.T) {
 		b := top.create(t, nil)

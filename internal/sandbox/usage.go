@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -22,13 +21,12 @@ import (
 
 // usageFiles are mounted in each jail. A procstat.Usage's Kind is a place in this list.
 var usageFiles = []struct {
-	path  string
-	since level.Level // a build of an earlier level could not open it again
-	text  func(*gauge) string
+	path string
+	text func(*gauge) string
 }{
-	{"proc/meminfo", level.One, (*gauge).meminfo},
-	{"proc/loadavg", level.One, (*gauge).loadavg},
-	{jail.MemoryCurrent, level.Two, func(g *gauge) string { return fmt.Sprintln(g.memory()) }},
+	{"proc/meminfo", (*gauge).meminfo},
+	{"proc/loadavg", (*gauge).loadavg},
+	{jail.MemoryCurrent, func(g *gauge) string { return fmt.Sprintln(g.memory()) }},
 }
 
 // A gauge measures one run for its programs. It is safe for concurrent use, and takes no lock of the sandbox's.
@@ -59,9 +57,7 @@ func (l *launcher) liveFiles(g *gauge) map[string]string {
 	dir := s.rt.cfg.Files.StatDir()
 	files := map[string]string{"proc/stat": filepath.Join(dir, procstat.MachineName(int(s.limits.Cpus)))}
 	for kind, file := range usageFiles {
-		if s.level >= file.since {
-			files[file.path] = filepath.Join(dir, procstat.Usage{Run: g.id, Kind: kind}.Name())
-		}
+		files[file.path] = filepath.Join(dir, procstat.Usage{Run: g.id, Kind: kind}.Name())
 	}
 	return files
 }

@@ -82,11 +82,11 @@ func serve(ctx context.Context, server *http.Server, listener net.Listener) erro
 	return err
 }
 
-// ForGateways is a host's handler, which also takes gateways' calls over one connection each, while offered says so.
-func ForGateways(keys *Keys, handler http.Handler, offered func() bool) http.Handler {
+// ForGateways is a host's handler, which also takes gateways' calls over one connection each.
+func ForGateways(keys *Keys, handler http.Handler) http.Handler {
 	return mux.Server{
 		Handler: handler,
-		Offered: func(*http.Request) bool { return offered() },
+		Offered: func(*http.Request) bool { return true },
 		Admit:   func(next http.Handler) http.Handler { return keys.Admit(next, Gateway) },
 		Silence: callerPingAfter + callerPingTimeout,
 	}

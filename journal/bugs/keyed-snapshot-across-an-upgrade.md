@@ -1,6 +1,6 @@
 # A replay across an upgrade gave a snapshot of a later state
 
-**Status.** Fixed in part.
+**Status.** Fixed. What was left needed an upgrade from afa1f0ce to be undone, and [only neighbouring releases mix](../cluster-level.md#only-neighbouring-releases-mix) now.
 
 **Ids.** OV-2. **Found by** the independent check of 3375b683.
 

@@ -10,4 +10,6 @@
 
 **Limits.** Releases before level 3 all write the machine's key, and a new gateway cannot know whether that is its predecessor's or a neighbour's. Such a neighbour is unknown until it announces itself again, within an hour. If the key were left alone, every upgrade would wait a day for `raise-level`.
 
+**Since then.** [Only neighbouring releases mix](../cluster-level.md#only-neighbouring-releases-mix), and every gateway that can run beside this build gives its port. The machine's key is no longer removed, and that limit is gone.
+
 **Test.** `TestTwoGatewaysOnOneMachineAreBothKnown`, which failed without the fix. It shows the list, and not the raise.

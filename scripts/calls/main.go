@@ -63,7 +63,7 @@ func startHost(ctx context.Context, records *ledger.Ledger, keys *wire.Keys, nam
 		return err
 	}
 	_, handler := apiconnect.NewGuestHandler(host{}, wire.HandlerOptions(ledger.FailureOf))
-	handler = wire.ForGateways(keys, handler, func() bool { return true })
+	handler = wire.ForGateways(keys, handler)
 	self, err := records.Register(ctx, ledger.Member{Role: ledger.Host, Name: name, Address: listener.Addr().String(), Cores: 1})
 	if err != nil {
 		return err

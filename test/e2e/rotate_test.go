@@ -163,11 +163,7 @@ func (f *fleet) expectVersion(yard *client.Client, gateway, host *member) {
 		status, err := yard.Status(f.t.Context(), false)
 		check(f.t, err)
 		isHost := func(h *api.HostStatus) bool { return h.Name == host.name && h.Answering && h.Version == want }
-		shown, hasPort := status.GatewayVersions[gateway.address]
-		if machine, _, _ := strings.Cut(gateway.address, ":"); !hasPort && f.binary == *upgradeFrom { // builds before level 3 give no port
-			shown = status.GatewayVersions[machine]
-		}
-		if shown == want && slices.ContainsFunc(status.Hosts, isHost) {
+		if status.GatewayVersions[gateway.address] == want && slices.ContainsFunc(status.Hosts, isHost) {
 			f.t.Logf("%s and %s run %s; the gateways run %v", gateway.name, host.name, want, status.GatewayVersions)
 			return
 		}

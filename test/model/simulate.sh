@@ -46,7 +46,7 @@ run_bugs() {
 	plant "a shard that has changed is not read again" ledger/shards.go 's/s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value)/s != nil/'
 	plant "running packs are no root" ledger/roots.go 's/:= r.packs(),/:= RootOf(r).Packs,/'
 	plant "no fencing wait" ledger/suspects.go 's/return term + term\/3/return 0/'
-	plant "a takeover does not revoke" ledger/terms.go 's/return s.Role == Host && s.Level >= level.Two/return false/'
+	plant "a takeover does not revoke" ledger/terms.go 's/return s.Role == Host }/return false }/'
 	plant "a host ignores a revocation" ledger/terms.go 's/ || found.has(revocationName):/:/'
 	plant "a host believes a cached listing" ledger/terms.go 's/case !slices.Contains(found, proof):/case false:/'
 	plant "a suspect that has renewed is fenced" ledger/members.go '/kv.Unchanged(beatPrefix/d'

@@ -43,7 +43,7 @@ func TestSavesOf20b9ba7(t *testing.T) {
 	testEarlierSaves(t, "20b9ba74", stopsTimer, "version 3 does not say whether a timer")
 }
 
-// testEarlierSaves has a build from before the release save sandboxes, without processes and then with a server. Those without
+// testEarlierSaves has a build from before level 1 save sandboxes, without processes and then with a server. Those without
 // must open as they are. The others are refused by name and left alone, and then their files open.
 func testEarlierSaves(t *testing.T, commit, server, name string) {
 	ctx := t.Context()
@@ -66,7 +66,7 @@ func testEarlierSaves(t *testing.T, commit, server, name string) {
 	check(t, os.RemoveAll(filepath.Join(c.Dir, "keys"))) // those of 82fd3f2 name no role, so they are made afresh
 	c.Build = thisBuild
 	c.Start()
-	expectLevel(t, c, level.One)
+	expectLevel(t, c, level.Oldest)
 	idle, busy, idleBox, box = c.Snapshot(idle.ID), c.Snapshot(busy.ID), c.Sandbox(idleBox.ID), c.Sandbox(box.ID)
 	expectFiles := func(box *client.Sandbox) {
 		t.Helper()

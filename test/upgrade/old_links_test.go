@@ -12,7 +12,7 @@ import (
 
 // OT-12
 func TestAnUploadFollowsNoLinkOfAnOlderSave(t *testing.T) {
-	c := startAs(t, release, "--hosts", "1")
+	c := startAs(t, levelOneBuild, "--hosts", "1")
 	box, err := c.Create(t.Context(), "base", client.Options{})
 	check(t, err)
 	sh(t, box, "mkdir /tests /chosen; ln -s /chosen /tests/hidden")

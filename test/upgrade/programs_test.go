@@ -30,17 +30,13 @@ var (
 	}
 )
 
-func TestServersOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, level.One, servers) }
+func TestServersOfLevelOneOutliveAnUpgrade(t *testing.T) { testPrograms(t, levelOneBuild, servers) }
 
-func TestRuntimesOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, level.One, runtimes) }
+func TestRuntimesOfLevelOneOutliveAnUpgrade(t *testing.T) { testPrograms(t, levelOneBuild, runtimes) }
 
-func TestServersOfTheSecondReleaseOutliveAnUpgrade(t *testing.T) {
-	testPrograms(t, secondRelease, level.Two, servers)
-}
+func TestServersOfLevelTwoOutliveAnUpgrade(t *testing.T) { testPrograms(t, levelTwoBuild, servers) }
 
-func TestRuntimesOfTheSecondReleaseOutliveAnUpgrade(t *testing.T) {
-	testPrograms(t, secondRelease, level.Two, runtimes)
-}
+func TestRuntimesOfLevelTwoOutliveAnUpgrade(t *testing.T) { testPrograms(t, levelTwoBuild, runtimes) }
 
 // A journey is what is left of a program from one life of the cluster to the next.
 type journey struct {
@@ -51,31 +47,33 @@ type journey struct {
 	paused, released string
 }
 
-// testPrograms stops programs midway under a release, and takes them through an upgrade, its undoing, and an upgrade for good.
-// Wherever a copy of one is let finish, each of its rounds must print what an undisturbed one does.
-func testPrograms(t *testing.T, commit string, itsLevel level.Level, list []programs.Program) {
+// testPrograms stops programs midway under an earlier build, and takes them through an upgrade and a raise of the level. An upgrade
+// from the last release is also undone in between. Wherever a copy of one is let finish, each of its rounds must print what an undisturbed one does.
+func testPrograms(t *testing.T, commit string, list []programs.Program) {
 	c := startAs(t, commit, "--hosts", "2")
 	installed, stage := prepare(t, c, list)
 	stage("released", func(j *journey, t *testing.T) { j.begin(t, c, installed) })
 
 	restartAs(c, thisBuild)
-	expectLevel(t, c, itsLevel)
+	expectLevel(t, c, level.Oldest)
 	stage("upgraded", func(j *journey, t *testing.T) {
 		j.finishFork(t, c, c.Snapshot(j.released))
 		j.travel(t, c)
 	})
 	expectWhole(t, c.Client)
 
-	restartAs(c, buildOf(t, commit))
-	stage("undone", func(j *journey, t *testing.T) {
-		r := j.resume(t, c)
-		snapshot, err := r.Box.Snapshot(t.Context())
-		check(t, err)
-		check(t, r.Box.Pause(t.Context()))
-		j.finishFork(t, c, snapshot)
-	})
+	if commit == release {
+		restartAs(c, buildOf(t, commit))
+		stage("undone", func(j *journey, t *testing.T) {
+			r := j.resume(t, c)
+			snapshot, err := r.Box.Snapshot(t.Context())
+			check(t, err)
+			check(t, r.Box.Pause(t.Context()))
+			j.finishFork(t, c, snapshot)
+		})
+		restartAs(c, thisBuild)
+	}
 
-	restartAs(c, thisBuild)
 	raise(t, c)
 	awaitTopLevel(t, c)
 	stage("raised", func(j *journey, t *testing.T) {

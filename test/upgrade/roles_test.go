@@ -22,7 +22,7 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// An oldRole is a process of the release, which has joined a cluster that `up` runs.
+// An oldRole is a process, usually of an earlier build, which has joined a cluster that `up` runs.
 type oldRole struct {
 	t            *testing.T
 	log, address string
@@ -121,6 +121,12 @@ func joinAs(t *testing.T, c *clustertest.Cluster, commit, role, name string) *ol
 
 func (r *oldRole) signal(s syscall.Signal) { _ = r.cmd.Process.Signal(s) } // it may have ended
 
+// quit ends a host as a crash would, but lets it clean up its mounts.
+func (r *oldRole) quit() {
+	r.signal(syscall.SIGQUIT)
+	r.awaitEnd()
+}
+
 func (r *oldRole) said() []byte {
 	text, err := os.ReadFile(r.log)
 	check(r.t, err)
@@ -172,7 +178,7 @@ func startMixed(t *testing.T) *mixed {
 }
 
 // counter leaves a server that counts in its memory, and notices if a file, its own or the image's, seems to have been replaced.
-// It also holds a directory whose parent has gone too, which only level 2 saves as that.
+// It also holds a directory whose parent has gone too, which level 1 did not save as that.
 const counter = `cat >/counter.py <<'END'
 import ctypes, itertools, os, resource, socket
 listener, held = socket.create_server(("127.0.0.1", 7000)), open("/held", "w")

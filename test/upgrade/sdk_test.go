@@ -11,23 +11,16 @@ import (
 )
 
 func TestTheReleasedSDKPassesItsTests(t *testing.T) {
-	runReleasedTests(t, release, "tests/test_sdk.py", "tests/test_commands.py", "tests/test_download.py")
+	runReleasedTests(t, "tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py")
 }
 
 func TestTheReleasedExamplesWork(t *testing.T) {
-	runReleasedTests(t, release, "tests/test_examples.py")
+	runReleasedTests(t, "tests/test_examples.py", "tests/test_download.py")
 }
 
-func TestTheSecondReleasesSDKPassesItsTests(t *testing.T) {
-	runReleasedTests(t, secondRelease, "tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py")
-}
-
-// runReleasedTests runs Python tests of a release, with its SDK. They start a cluster from its bin/forkyard, which here is this build.
-func runReleasedTests(t *testing.T, commit string, files ...string) {
-	tree := os.Getenv("FORKYARD_RELEASED_TREE")
-	if tree == "" || commit != release {
-		tree = treeOf(t, commit)
-	}
+// runReleasedTests runs Python tests of the release, with its SDK. They start a cluster from its bin/forkyard, which here is this build.
+func runReleasedTests(t *testing.T, files ...string) {
+	tree := treeOf(t, release)
 	binary, err := clustertest.Binary()
 	check(t, err)
 	root := t.TempDir()
@@ -56,22 +49,22 @@ func runReleasedTests(t *testing.T, commit string, files ...string) {
 
 func TestTheReleasedCommandWorks(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "2GiB")
-	runCommands(t, buildOf(t, release), c.Env, "", "forkyard cp in $box:/in")
+	runCommands(t, buildOf(t, release), c.Env, "")
 }
 
-// runCommands takes a directory through a sandbox's life with a build's command. where has flags that place it, and upload sends it in.
-func runCommands(t *testing.T, binary string, env []string, where, upload string) {
+// runCommands takes a directory through a sandbox's life with a build's command. where has flags that place it.
+func runCommands(t *testing.T, binary string, env []string, where string) {
 	const script = `forkyard() { "$0" "$@"; }
 		mkdir -p in/deep; echo hello >in/deep/a; chmod 750 in/deep/a; ln -s deep/a in/link
 		box=$(forkyard create base $1)
-		eval "$2"
+		forkyard cp in $box:/in
 		echo again | forkyard exec $box -- sh -c 'cat >>/in/link'
 		child=$(forkyard fork $(forkyard snapshot $box) $1)
 		forkyard pause $child >/dev/null; forkyard resume $child $1 >/dev/null
 		forkyard cp $child:/in out
 		forkyard status >/dev/null; forkyard ls | grep $child >/dev/null; forkyard rm $box $child >/dev/null
 		cat out/link; stat -c %a out/deep/a`
-	cmd := exec.CommandContext(t.Context(), "bash", "-ec", script, binary, where, upload)
+	cmd := exec.CommandContext(t.Context(), "bash", "-ec", script, binary, where)
 	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), env...)
 	if out, err := cmd.CombinedOutput(); err != nil || !strings.HasSuffix(string(out), "hello\nagain\n750\n") {
 		t.Errorf("%v:\n%s", err, out)

@@ -1,12 +1,11 @@
-// Package upgrade runs earlier builds beside this one, and before it, on one cluster. scripts/released.sh builds them from
-// the history. FORKYARD_RELEASED_BINARY and FORKYARD_RELEASED_TREE, if set, are the first release's binary and source.
+// Package upgrade runs the last release beside this build, and earlier ones before it, on one cluster. scripts/released.sh
+// builds them from the history.
 package upgrade
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -19,8 +18,8 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// release is the commit that made level 1, and secondRelease the one that made level 2.
-const release, secondRelease = "4cffd5c6", "afa1f0ce"
+// These commits made levels 1, 2 and 3. Only the last release, 0.2.0, runs beside this build.
+const levelOneBuild, levelTwoBuild, release = "4cffd5c6", "afa1f0ce", "7865d2df"
 
 // patience is for a machine that is far too busy.
 const patience = 5 * time.Minute
@@ -47,8 +46,10 @@ func treeOf(t testing.TB, commit string) string {
 
 func buildOf(t testing.TB, commit string) string {
 	t.Helper()
-	if path := os.Getenv("FORKYARD_RELEASED_BINARY"); path != "" && commit == release {
-		return path
+	if commit == thisBuild {
+		binary, err := clustertest.Binary()
+		check(t, err)
+		return binary
 	}
 	return filepath.Join(treeOf(t, commit), "bin/forkyard")
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -80,9 +81,9 @@ type Config struct {
 	ID      string
 	Spec    *api.Spec
 	Limits  *api.Limits
-	// LevelThree says that its saves may have the fields of that level.
-	LevelThree bool
-	Stalls     *stall.Meter
+	// Level is the highest whose fields its saves may have.
+	Level  level.Level
+	Stalls *stall.Meter
 	// Life ends when the sandbox fails or is destroyed.
 	Life context.Context
 }

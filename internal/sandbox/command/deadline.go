@@ -167,16 +167,6 @@ func (c *CommandState) reviewWallClock(stalled *api.Stalled, now time.Time) {
 	}
 }
 
-// ForgetShortenedWaits is for a table that is saved below level 3.
-func (saved *CommandTable) ForgetShortenedWaits() {
-	for _, c := range saved.GetCommands() {
-		if c.Exit == nil {
-			c.reviewWallClock(c.Stalled, time.Now())
-		}
-		c.ShortenedWaitUnixNs = 0
-	}
-}
-
 // Rewind is for a restore that puts the sandbox's clocks back. Its running commands have been excused that time
 // already, so it becomes part of their pause.
 func (t *Table) Rewind(by time.Duration, putBack func()) {

@@ -68,9 +68,6 @@ func (t *Table) newInputLocked(req *api.InputRequest) ([]byte, error) {
 		return nil, api.Errorf(api.AlreadyExists, "the command with the key %q has been given other input; attach to it by that id for its result", req.Command)
 	}
 	if !had.ended {
-		if key := hashKey(req.Target.KeyFor("input")); !t.claimed[key] { // by which afa1f0ce's SDK repeats the piece
-			t.keys = append(t.keys, key)
-		}
 		t.setNoteLocked("fed "+req.Command, now.bytes)
 		t.setNoteLocked("fed sum "+req.Command, (now.extent()-now.bytes)<<32|uint64(now.checksum))
 	}

@@ -106,19 +106,17 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 		Owner: t.ID, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks), OwedNs: int64(t.debt.left(t.now())),
 	}
-	if t.LevelThree {
-		saved.OomKills, saved.RefusedForks = t.limitsMetLocked()
-	}
+	saved.OomKills, saved.RefusedForks = t.limitsMetLocked()
 	var unfollowed []savedPart
 	turnRoom := savedTurns
 	now, staleRoom := t.now(), uint64(keptStaleOutput)
 	for _, c := range slices.Backward(t.list) {
 		state := proto.CloneOf(c.CommandState)
-		if t.LevelThree && !c.stale(now) && len(c.order) > 1 && len(c.order) <= turnRoom {
+		if !c.stale(now) && len(c.order) > 1 && len(c.order) <= turnRoom {
 			state.Turns, turnRoom = c.order.encode(), turnRoom-len(c.order)
 		}
 		state.Awaited = len(c.readers) > 0 || time.Now().Before(c.awaited)
-		state.MayReturn = t.LevelThree && c.leftAlone() && c.MayReturn
+		state.MayReturn = c.leftAlone() && c.MayReturn
 		if c.Exit == nil {
 			state.Stalled = c.stalledToSave()
 			state.EarlierOomKills = t.killsDuring(c)

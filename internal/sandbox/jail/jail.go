@@ -66,10 +66,6 @@ type Options struct {
 	Shown Machine
 	// Live has files to mount over some of /proc and /sys, such as "proc/stat". No other jail may be given the same.
 	Live map[string]string
-	// InitStreams covers /proc/1/fd with links to /dev/null, as images send their logs to the first process's output.
-	InitStreams bool
-	// OwnDevices gives the nodes in /dev, which no other jail has, to its root.
-	OwnDevices bool
 
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
@@ -160,13 +156,10 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 		t.privileged("attach /"+path, unix.SYS_MOVE_MOUNT, t.pass(file), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
 	}
 	t.call("close files", unix.SYS_CLOSE_RANGE, disk+1, controlFD-1, 0) // enterDisk opens the one after the disk's
-	if opts.InitStreams {
-		t.mount(ownDir+initStreamsDir, "proc/1/fd", "", unix.MS_BIND, "")
-	}
-	if opts.OwnDevices {
-		if err := j.ownDevices(); err != nil {
-			return err
-		}
+	// Images send their logs to the first process's output, so /proc/1/fd is covered with links to /dev/null.
+	t.mount(ownDir+initStreamsDir, "proc/1/fd", "", unix.MS_BIND, "")
+	if err := j.ownDevices(); err != nil {
+		return err
 	}
 	t.enterDisk(disk)
 	_, err := j.run(ctx, t, nil)

@@ -20,8 +20,6 @@ type Machine struct {
 	MemoryBytes uint64
 	Processes   uint64
 	CPUWeight   uint64
-	// HasUsage gives it the file MemoryCurrent.
-	HasUsage bool
 }
 
 var hostMachine = sync.OnceValue(func() Machine {
@@ -63,7 +61,7 @@ func newMachines() (*machines, error) {
 }
 
 func (m Machine) name() string {
-	return fmt.Sprintf("%d-%d-%d-%d-%t", m.CPUs, m.MemoryBytes, m.Processes, m.CPUWeight, m.HasUsage)
+	return fmt.Sprintf("%d-%d-%d-%d", m.CPUs, m.MemoryBytes, m.Processes, m.CPUWeight)
 }
 
 func (s *machines) dir(m Machine) string {
@@ -140,10 +138,7 @@ func writeTree(root string, files map[string]string) error {
 
 // files returns the text of each file, by its path in a jail.
 func (m Machine) files() map[string]string {
-	files := map[string]string{"proc/cpuinfo": m.cpuinfo()}
-	if m.HasUsage {
-		files[MemoryCurrent] = ""
-	}
+	files := map[string]string{"proc/cpuinfo": m.cpuinfo(), MemoryCurrent: ""}
 	// The layout is cgroup v2's on every host, so that a move changes nothing.
 	const period = 100_000 // microseconds
 	for name, value := range map[string]any{

@@ -13,7 +13,7 @@ import (
 )
 
 // A signal handler can fail a call that we answer, until we have heard of it. Stubs make the call again. Some code
-// gets none as its program starts: a library that is loaded later, and any below level 2. If its process has a handler, it gets those
+// gets none as its program starts: a library that is loaded later. If its process has a handler, it gets those
 // stubs at its first such call, and need not wait for a capture.
 
 const (
@@ -102,7 +102,7 @@ func (s *Sandbox) giveStubs(n *notice) (restarted bool) {
 		}
 		resumeTransfers(threads)
 		p := &frozenProcess{pid: threads[0].TID, threads: threads}
-		_, _, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, disk, s.edition())
+		_, _, err = stubs.Redirect(&patient{frozenProcess: p, budget: searcher.budget}, code, disk)
 		return err
 	})
 	if err != nil {

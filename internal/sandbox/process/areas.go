@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -174,9 +173,7 @@ func (c *capture) saveAreas(p *frozenProcess, maps []tracee.Mapping, paged *page
 			out.Memory.Areas = append(out.Memory.Areas, last)
 		}
 	}
-	if c.sandbox.level >= level.Three {
-		space.saveTouched()
-	}
+	space.saveTouched()
 	space.private = slices.DeleteFunc(space.private, func(s stretch) bool { return s.written == nil })
 	return space, nil
 }

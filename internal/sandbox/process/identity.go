@@ -81,7 +81,7 @@ func (c *capture) installStubs() error {
 			}
 		}
 		var obstacle *stubs.Obstacle
-		p.stubs, obstacle, err = stubs.Redirect(patient, code, disk, c.sandbox.edition())
+		p.stubs, obstacle, err = stubs.Redirect(patient, code, disk)
 		if err = cmp.Or(err, patient.moveClockReaders()); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
 		}
@@ -91,7 +91,7 @@ func (c *capture) installStubs() error {
 		}
 	}
 	c.state.Searched = c.sandbox.searched.save()
-	c.state.SmallMinor = c.sandbox.edition() == stubs.Second && !c.sandbox.formerDevice.Load()
+	c.state.SmallMinor = !c.sandbox.formerDevice.Load()
 	return nil
 }
 

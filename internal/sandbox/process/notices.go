@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/panics"
-	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -98,8 +97,6 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering turn) {
 func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering turn) {
 	later := func(answer func()) { serving.Go(func() { s.attend(n, answer) }) }
 	switch {
-	case n.nr == unix.SYS_ARCH_PRCTL && s.edition() == stubs.First:
-		n.proceed()
 	case n.nr == unix.SYS_ARCH_PRCTL && !tracee.AnybodyOverrides():
 		later(func() { s.answerStartInTurn(n) })
 	case n.nr == unix.SYS_ARCH_PRCTL:

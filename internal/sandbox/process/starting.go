@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -22,13 +21,6 @@ import (
 // That takes two notices. At the first we plan the stubs, and put a detour after the call, which maps their pages and makes
 // the call again. At the second we take the detour out and write the plan. A capture that comes between the two undoes
 // the first. If anything fails, the program runs as it is until a capture. journal/stubs-at-exec.md has the alternatives.
-
-func (s *Sandbox) edition() stubs.Edition {
-	if s.level >= level.Two {
-		return stubs.Second
-	}
-	return stubs.First
-}
 
 // A detour is what lies between the two notices.
 type detour struct {

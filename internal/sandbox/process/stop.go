@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
 )
@@ -28,8 +27,7 @@ type thread struct {
 	frames      []signalFrame // see tieOf
 	// starved counts the nudges that have not moved it in the vDSO, as when it got no processor.
 	starved int
-	loan    *loan       // unless we stopped it ourselves
-	level   level.Level // its sandbox's
+	loan    *loan // unless we stopped it ourselves
 }
 
 // A stopper stops threads so that they cannot tell afterwards. Its user holds the gate.
@@ -139,7 +137,7 @@ func (st *stopper) interrupt(tid int) (*thread, error) {
 		return nil, err
 	}
 	st.sandbox.gate.noteInterrupted(tid, true)
-	t := &thread{Thread: traced, before: before, at: monotonic(), level: st.sandbox.level}
+	t := &thread{Thread: traced, before: before, at: monotonic()}
 	st.threads[tid] = t
 	return t, nil
 }

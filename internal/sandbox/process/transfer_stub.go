@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -139,7 +138,7 @@ func (rest remainder) finish(t *thread) {
 	r := t.Regs
 	addr, stub, size := uint64(stubAddr), transferStub, transferFrame
 	needed := rest.total != 0 || rest.message != nil
-	if r.Rip == streamAddr+2 || r.Rip != stubAddr+2 && t.level >= level.Two && (needed || rest.tcpEvents(t.TID) != 0) {
+	if r.Rip == streamAddr+2 || r.Rip != stubAddr+2 && (needed || rest.tcpEvents(t.TID) != 0) {
 		addr, stub, size = streamAddr, streamStub, streamFrame
 	} else if needed {
 		return

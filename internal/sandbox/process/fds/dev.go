@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/devices"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -23,9 +22,6 @@ func (c *Capture) captureDev() error {
 		if _, err := c.statInside("/dev/" + name); err == unix.ENOENT {
 			c.state.RemovedLinks = append(c.state.RemovedLinks, name)
 		}
-	}
-	if c.sandbox.Level < level.Three {
-		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(devices.Numbers)) {
 		if err := c.captureDevice(name); err != nil {

@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/level"
 )
 
 // captureGhost saves a file that has no name: one that was unlinked, an O_TMPFILE, a memfd, or the file behind
@@ -28,9 +26,7 @@ func (c *Capture) captureGhost(file *File, via, name string, st *unix.Stat_t) (e
 		}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFDIR:
-			if c.sandbox.Level >= level.Two { // level 1 does not make them
-				c.keepRemovedParents(ghost, via, name, st)
-			}
+			c.keepRemovedParents(ghost, via, name, st)
 		case unix.S_IFLNK:
 			if ghost.Target, err = linkTarget(via); err != nil {
 				return err

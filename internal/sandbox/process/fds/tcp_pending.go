@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
@@ -104,8 +103,8 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 			if p.Remote == nil {
 				p.Remote, p.Aborted = lastPeer(accepted, len(p.Local)), true
 			}
-			// What was reset from outside cannot be made again, and level 1 would take any reset for a close.
-			if way := p.route(); !p.Aborted || c.sandbox.Level >= level.Two && egress.IsLocal(way.local.Addr()) && egress.IsLocal(way.remote.Addr()) {
+			// What was reset from outside cannot be made again.
+			if way := p.route(); !p.Aborted || egress.IsLocal(way.local.Addr()) && egress.IsLocal(way.remote.Addr()) {
 				t := taken{pending: p}
 				if !p.Aborted { // or its route may be another's by now
 					t.client = byRoute[way]

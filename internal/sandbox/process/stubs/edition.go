@@ -1,6 +1,6 @@
 package stubs
 
-// An Edition is a form of stubs. One process may hold both.
+// An Edition is a form of stubs. New ones are of the second, and a process that was saved at level 1 may hold both.
 //
 // In the first, a page is a header and then whole stubs. In the second it is a header, the routines that its stubs share
 // (routines.go), and stubs that only call those. So a site costs some 40 bytes, however many calls it may make.

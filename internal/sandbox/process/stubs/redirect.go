@@ -44,13 +44,13 @@ type Obstacle struct {
 
 // Redirect gives a stub to every site that has none, and returns all pages that the process's sites lead to. If some
 // site cannot have one, it does what it can for the others, and returns the first obstacle too.
-func Redirect(process Process, code []Code, disk Disk, edition Edition) ([]*Page, *Obstacle, error) {
-	r := &redirection{process: process, disk: disk, edition: edition, pages: map[uint64]*Page{}, short: map[*Page][]byte{}}
+func Redirect(process Process, code []Code, disk Disk) ([]*Page, *Obstacle, error) {
+	r := &redirection{process: process, disk: disk, pages: map[uint64]*Page{}, short: map[*Page][]byte{}}
 	var obstacle *Obstacle
 	sites := 0
 	for _, c := range code {
 		why := c.Obstacle
-		for _, site := range c.sitesWithin(edition) {
+		for _, site := range c.sitesWithin() {
 			if site.handlesErrors() {
 				continue
 			}
@@ -81,14 +81,11 @@ func Redirect(process Process, code []Code, disk Disk, edition Edition) ([]*Page
 	return pages, obstacle, nil
 }
 
-func (c Code) sitesWithin(edition Edition) []*Site {
+func (c Code) sitesWithin() []*Site {
 	within := func(sites []*Site) []*Site {
 		first, _ := slices.BinarySearchFunc(sites, c.Offset, byOffset)
 		last, _ := slices.BinarySearchFunc(sites, c.Offset+c.End-c.Start, byOffset)
 		return sites[first:last]
-	}
-	if edition == First {
-		return within(c.Sites)
 	}
 	return slices.Concat(within(c.Sites), within(c.LaterSites))
 }
@@ -124,7 +121,6 @@ func (e *siteError) Error() string {
 type redirection struct {
 	process Process
 	disk    Disk
-	edition Edition
 	pages   map[uint64]*Page
 	short   map[*Page][]byte // see readShort
 	// fresh are the pages that have been mapped just now, with what they are to hold.
@@ -163,9 +159,6 @@ func (r *redirection) plan(site *Site, c Code) error {
 	if site.isSpared() {
 		return nil
 	}
-	if r.edition == First && ReadsFlags(r.process.ReadMemory, call+syscallLength) {
-		return &siteError{site, "the flags are read after it, which takes level 2"}
-	}
 	if site.Sequel != nil {
 		call = c.Start + site.Sequel.CallOffset - c.Offset
 		if err := r.prepareSequel(site, c, call); err != nil {
@@ -180,7 +173,7 @@ func (r *redirection) plan(site *Site, c Code) error {
 			if err != nil {
 				return &siteError{site, err.Error()}
 			}
-			if uint64(len(text.code)+len(s.code)) < r.edition.size() {
+			if uint64(len(text.code)+len(s.code)) < Second.size() {
 				r.placed = append(r.placed, placement{site, s, page, original, text.here(), true})
 				text.emit(s.code...)
 				return nil
@@ -189,14 +182,14 @@ func (r *redirection) plan(site *Site, c Code) error {
 		if isNew {
 			return &siteError{site, "its stub is too large"}
 		}
-		address, err := r.process.MapPage(r.edition.size(), original, call)
+		address, err := r.process.MapPage(Second.size(), original, call)
 		if errors.Is(err, ErrNoRoom) {
 			return &siteError{site, err.Error()}
 		} else if err != nil {
 			return err
 		}
-		r.pages[address] = &Page{Address: address, BirthDevice: r.disk.Device, HighestInode: r.disk.HighestInode, Edition: uint32(r.edition)}
-		r.fresh = append(r.fresh, &assembler{address: address, code: append(Header(r.pages[address], r.disk, Used{}), r.edition.sharedCode()...)})
+		r.pages[address] = &Page{Address: address, BirthDevice: r.disk.Device, HighestInode: r.disk.HighestInode, Edition: uint32(Second)}
+		r.fresh = append(r.fresh, &assembler{address: address, code: append(Header(r.pages[address], r.disk, Used{}), Second.sharedCode()...)})
 	}
 }
 

@@ -45,7 +45,7 @@ func NewTemplate(c Code) (*Template, error) {
 		return nil, errors.New(c.Obstacle)
 	}
 	t := new(Template)
-	for _, site := range c.sitesWithin(Second) {
+	for _, site := range c.sitesWithin() {
 		if site.isSpared() || site.onlyCountsTime() {
 			continue
 		}
