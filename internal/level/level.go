@@ -17,13 +17,15 @@ const (
 	One Level = 1
 	// Two has sandbox state 2 and process state 6.
 	Two Level = 2
-	// Three has sandbox state 3, and more fields in records.
+	// Three is what 7865d2df stores: sandbox state 3, and more fields in records.
 	Three Level = 3
+	// Four has sandbox state 4, and every stored field that 7865d2df lacks. It has not been released.
+	Four Level = 4
 
 	// Oldest is the lowest that this build writes.
 	Oldest = Three
 	// Top is the highest that this build knows. A new cluster starts there.
-	Top = Three
+	Top = Four
 )
 
 // OldestRelease is the release that made Oldest.
