@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"mime"
 	"net/http"
 	"net/http/httputil"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +29,8 @@ const (
 	// beat is a chunk with a comment, which readers of events skip.
 	beat   = "3\r\n:\n\n\r\n"
 	gaveUp = "a program gave up a request to a service that its host had had to send again, or whose answer it was holding back"
+
+	mcpSession = "Mcp-Session-Id"
 )
 
 // lose says that the program has waited that long in vain, for no fault of its own.
@@ -61,10 +65,20 @@ func (x *exchange) reviewCloseLocked() {
 	}
 }
 
-// takesBeats reports whether comments can come before res's body.
+// streamHeaders are the only headers that a stream of events keeps. Its head is passed on before it is known which attempt will
+// supply the body, so the head may describe the service, but not one answer, as a request id does.
+var streamHeaders = []string{
+	"Content-Type", "Cache-Control", "Mcp-Protocol-Version", mcpSession,
+	"Access-Control-Allow-Origin", "Access-Control-Allow-Credentials", "Access-Control-Expose-Headers",
+}
+
+// takesBeats reports whether comments can come before res's body. They cannot if res opens an MCP session, as another attempt would
+// open another session.
 func takesBeats(res *http.Response) bool {
 	kind, _, _ := mime.ParseMediaType(res.Header.Get("Content-Type")) // a bad one is no stream
-	return kind == "text/event-stream" && res.StatusCode == http.StatusOK && res.Header.Get("Content-Encoding") == "" &&
+	session := res.Header.Get(mcpSession)
+	opensSession := session != "" && session != res.Request.Header.Get(mcpSession)
+	return kind == "text/event-stream" && res.StatusCode == http.StatusOK && res.Header.Get("Content-Encoding") == "" && !opensSession &&
 		res.Request.ProtoAtLeast(1, 1) && res.Request.Method != http.MethodHead
 }
 
@@ -80,7 +94,7 @@ func (x *exchange) holdBack(res *http.Response, answer *message) error {
 	}
 	defer time.AfterFunc(toleratedBeats, func() { x.delayed.Store(true) }).Stop()
 	head := bytes.NewBufferString("HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n")
-	res.Header.Del("Content-Length")
+	maps.DeleteFunc(res.Header, func(name string, _ []string) bool { return !slices.Contains(streamHeaders, name) })
 	_ = res.Header.Write(head) // to memory
 	head.WriteString("\r\n")
 	if _, err := answer.Write(head.Bytes()); err != nil {

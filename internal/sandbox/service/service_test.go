@@ -1,7 +1,9 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -176,5 +178,41 @@ func TestHoldsLoseNothing(t *testing.T) {
 		p.StopSockets()
 		must(p.Save(t.Context(), true))
 		p.StartSockets()
+	}
+}
+
+// SD-11. The first attempt breaks off after it has lasted long enough for a comment.
+func TestAStreamHasNoHeaderOfAnEarlierAttempt(t *testing.T) {
+	for _, c := range []struct{ name, session, wantSession, wantID string }{
+		{name: "within a session", session: "open", wantSession: "open"},
+		{name: "opening a session", wantSession: "2", wantID: "2"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var asked atomic.Int32
+			p := start(t, time.Hour, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				attempt := fmt.Sprint(asked.Add(1))
+				w.Header().Set("Content-Type", "text/event-stream")
+				w.Header().Set("X-Request-Id", attempt)
+				w.Header().Set("Mcp-Session-Id", cmp.Or(r.Header.Get("Mcp-Session-Id"), attempt))
+				if attempt == "1" {
+					time.Sleep(beatInterval)
+					w.(http.Flusher).Flush()
+					panic(http.ErrAbortHandler)
+				}
+				w.Write([]byte("data: " + attempt))
+			})))
+			p.linger = time.Minute
+			req := must(http.NewRequest(http.MethodGet, "http://model", nil))
+			req.Header.Set("Mcp-Session-Id", c.session)
+			res, err := p.client.Do(req)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer res.Body.Close()
+			body := string(must(io.ReadAll(res.Body)))
+			if !strings.HasSuffix(body, "data: 2") || res.Header.Get("Mcp-Session-Id") != c.wantSession || res.Header.Get("X-Request-Id") != c.wantID {
+				t.Errorf("the body %q came with %v", body, res.Header)
+			}
+		})
 	}
 }

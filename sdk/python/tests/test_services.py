@@ -392,8 +392,8 @@ def test_a_fence_cuts_a_request_and_it_is_sent_again(cluster, yard, model):
 
 
 @pytest.mark.known
-@pytest.mark.bug("SD-11", "X-Port: 8000")
 def test_a_stream_has_no_header_of_an_earlier_try(yard, model, moved):
+    """SD-11."""
     box = yard.create(services={"model": OLD})
     command = box.start("curl -sSNi -o /got http://model/events && cat /got")
     first = model.next()
