@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from typing import Any, Protocol
 
 from ._wire import Message
-from .errors import Invalid
+from .errors import Invalid, NotFound
 from .types import Image
 
 
@@ -39,4 +39,8 @@ def digests_of(files: Grafts | None, mounts: Grafts | None, *more: Source) -> di
     given = [*(files or {}).values(), *(mounts or {}).values(), *more]
     sources: list[Any] = [value[0] if isinstance(value, tuple) else value for value in given]
     handles = (getattr(source, "_inner", source) for source in sources)
-    return {handle.id: handle._digest for handle in handles if getattr(handle, "_digest", "")} or None
+    digests = {handle.id: handle._digest for handle in handles if getattr(handle, "_digest", "")}
+    for image in (source for source in sources if isinstance(source, Image)):
+        if digests.setdefault(f"image {image.name}", image.digest) != image.digest:
+            raise NotFound(f"the image {image.name} has been replaced since one of its two handles was made")
+    return digests or None
