@@ -58,3 +58,23 @@ async def test_a_trial_from_a_snapshot_has_its_own_limits(trial):
         assert (await other.exec("cat /sys/fs/cgroup/memory.max")).stdout == f"{2560 << 20}\n"
     finally:
         await other.stop()
+
+
+IDLE_FILTER = 'exec > >(all=$(cat); sleep 1h; echo -n "$all"); echo written'
+
+
+@pytest.mark.filterwarnings("ignore:.*cut short")
+async def test_a_cut_output_is_not_scored(trial):
+    """CL-3."""
+    for script in IDLE_FILTER, "true":
+        with pytest.raises(ForkyardError, match="may be cut short"):
+            await trial.exec(script)
+
+
+@pytest.mark.filterwarnings("ignore:.*cut short")
+@pytest.mark.parametrize("trial", [256], indirect=True)
+async def test_with_its_limits_set_an_agent_is_told_of_a_cut_output_and_keeps_its_score(trial):
+    """CL-3 and BA-8."""
+    result = await trial.exec(IDLE_FILTER)
+    assert result.exit_code == 0 and "may be cut short" in result.stderr
+    await trial.check_fair()

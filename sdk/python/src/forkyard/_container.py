@@ -21,7 +21,7 @@ import shlex
 import time
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
@@ -145,8 +145,7 @@ class Trial:
         self.yard = AsyncClient()
         self._labels = {name: value[:200] for name, value in labels.items()}
         self._delays = Delays()
-        #: What its commands have lost to sharing a healthy host, and since when.
-        self._sharing, self._timed_from = 0.0, time.monotonic()
+        self._timed_from = time.monotonic()
         self._was_cancelled = False
         self._first_epoch = 0
         #: Where its commands start, once it has.
@@ -186,7 +185,7 @@ class Trial:
 
     def _begin_timing(self) -> None:
         self._delays = self.yard._transport.delays = Delays()  # no time limit has run so far
-        self._sharing, self._timed_from = 0.0, time.monotonic()
+        self._timed_from = time.monotonic()
 
     async def stop(self, *, keep: bool = False) -> None:
         """Destroys the sandbox, or pauses it for a later look."""
@@ -383,24 +382,12 @@ class Trial:
             await box.command(command).kill()
 
     async def snapshot(self, ttl: float) -> str:
-        """A sandbox can make its snapshot slow, so only the waits of a read of etcd beside that are lost time."""
-
-        async def time_etcd() -> None:
-            while True:
-                await asyncio.sleep(Delays.PROMPT / 4)
-                asked = time.monotonic()
-                try:
-                    with contextlib.suppress(ForkyardError):  # no snapshot has a sandbox's id
-                        await self.yard.snapshot(self.box.id).info()
-                finally:
-                    self._delays.waited_since(asked)
-
-        timing = asyncio.ensure_future(time_etcd())
+        """A sandbox can make its own snapshot slow, so the wait counts as routine, however long it is."""
+        asked = time.monotonic()
         try:
             return (await self.box.snapshot(ttl=ttl)).id
         finally:
-            timing.cancel()
-            await asyncio.wait([timing])
+            self._delays.routine += time.monotonic() - asked
 
     async def _check_exists(self, error: NotFound) -> None:
         try:
@@ -416,9 +403,9 @@ class Trial:
         was_paused = info.state != "live" or not info.saved.snapshot or info.epoch != self._first_epoch
         while abandoned and not was_paused:
             await self._count_abandoned(abandoned.pop())
-        # Sharing counts only from a tenth of the time on. Else no long trial would ever time out.
-        sharing = self._sharing if self._sharing > (time.monotonic() - self._timed_from) / 10 else 0
-        if was_paused or self._delays.seconds + sharing > 1:
+        # Routine waits count only from a tenth of the time on. Otherwise no long trial would ever time out.
+        routine = self._delays.routine if self._delays.routine > (time.monotonic() - self._timed_from) / 10 else 0
+        if was_paused or self._delays.seconds + routine > 1:
             raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
         self._check_usage(info)
         self._was_cancelled = False
@@ -442,7 +429,7 @@ class Trial:
 
     def _count_result(self, result: Result) -> None:
         sharing = sum(result.stalled_by.get(cause, 0) for cause in ("cpu", "store", "host"))
-        self._sharing += sharing
+        self._delays.routine += sharing
         self._delays.seconds += result.stalled - sharing - result.stalled_by.get("own", 0)
 
     async def exec(
@@ -485,6 +472,8 @@ class Trial:
             missing = str(error).startswith("cannot run") and "no such file" in str(error)
             return Result(_NO_PROGRAM if missing else _CANNOT_RUN, b"", f"{error}\n".encode())
         self._count_result(result)
+        if result.output_cut:
+            return replace(result, stderr_bytes=result.stderr_bytes + f"{result.hint}\n".encode())
         return result
 
     async def _check_default_limits(self, result: Result) -> None:
@@ -493,6 +482,8 @@ class Trial:
             raise _unasked("memory", "a process was killed")
         if "processes and threads" in result.hint and self.container.memory_mb is None:
             raise _unasked("processes", "a fork was refused")
+        if result.output_cut and self.container.memory_mb is None:
+            raise _unasked("the wait for a command's output", result.hint)
         if self._has_default_limits():
             asked = time.monotonic()
             try:
@@ -511,8 +502,9 @@ class Trial:
             raise _unasked("memory", "a process was killed")
         if usage.refused_forks and self.container.memory_mb is None:
             raise _unasked("processes", "a fork was refused")
-        if usage.disk_bytes >= _FULL * (info.spec.limits.disk_mb << 20) and self.container.disk_mb is None:
-            raise _unasked("disk", "it is full")
+        peak = max(usage.disk_bytes, usage.peak_disk_bytes)
+        if peak >= _FULL * (info.spec.limits.disk_mb << 20) and self.container.disk_mb is None:
+            raise _unasked("disk", "it has been full")
 
     async def check_fair(self) -> None:
         """Is for the end of a trial, whose scorer need not have called the sandbox."""

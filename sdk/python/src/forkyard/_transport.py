@@ -129,14 +129,22 @@ class Delays:
 
     def __init__(self) -> None:
         self.seconds = 0.0
+        #: The waits that a healthy but busy cluster causes too. They matter only where they are much of the time.
+        self.routine = 0.0
+        self._routine_until = 0.0
         #: What calls have waited for their sandboxes' own programs, which is not lost.
         self.own = 0.0
         #: The commands whose callers were cancelled, and so never heard what those had lost.
         self.abandoned: list[str] = []
 
     def waited_since(self, began: float) -> None:
-        if (waited := time.monotonic() - began) > self.PROMPT:
-            self.seconds += waited
+        """Counts a call's wait. Short waits that overlap count once, or many calls at once would earn an excuse."""
+        now = time.monotonic()
+        if now - began > self.PROMPT:
+            self.seconds += now - began
+        elif began < now:
+            self.routine += now - max(began, self._routine_until)
+            self._routine_until = now
 
 
 class Attempts:
@@ -317,7 +325,8 @@ class Transport:
                     async with self._open("health").get(probe) as response:
                         await response.read()
             finally:
-                delays.waited_since(asked)
+                if time.monotonic() - asked > delays.PROMPT:  # a probe's usual round trip delays no call
+                    delays.waited_since(asked)
 
     def _shun(self, url: str, seconds: float = math.inf) -> None:
         self._shunned_until[url] = time.monotonic() + min(seconds, _SHUN_SECONDS)

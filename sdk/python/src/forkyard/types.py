@@ -81,6 +81,8 @@ class Usage:
     #: Since its fork: the processes killed at its limit on memory, and the forks refused at that on processes.
     oom_kills: int = 0
     refused_forks: int = 0
+    #: The most that `disk_bytes` has been since its fork, as far as its host has sampled it.
+    peak_disk_bytes: int = 0
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,8 @@ from ports import reserve_address
 from forkyard import Client, ForkyardError
 from forkyard._container import IDLE, Container, Healthcheck, Trial
 
-from .rig import background, until
+from .bad_store import Endpoint, url
+from .rig import background, stopped, until
 
 pytestmark = pytest.mark.known
 
@@ -110,16 +111,33 @@ def test_a_listing_whose_sandbox_ends_is_whole_or_fails(cluster):
     assert listing.exception() or len(listing.result()) == 8000
 
 
-@pytest.mark.bug("CW-7", "DID NOT RAISE", sometimes=True)
+async def test_a_snapshots_wait_for_the_store_is_lost_time(cluster):
+    """CZ-1. The store is slow, and gives no error."""
+    store = Endpoint({})
+    cluster.start("--store", url(store))
+    trial = Trial(Container(image="base", command=IDLE), {})
+    await trial.start("stalled", None, shared=False)
+    await trial.box.write("/new", "data")
+    store.put_delay, store.fault = 1.5, "slow to write"
+    await trial.snapshot(600)
+    store.fault = None
+    trial.note_timeout()
+    with pytest.raises(ForkyardError, match="held it up"):
+        await trial.exec("true")
+    await trial.stop()
+
+
 async def test_short_stalls_of_a_gateway_add_up(cluster):
+    """CW-7."""
     cluster.start()
     trial = Trial(Container(image="base", command=IDLE), {})
     await trial.start("stuttering", None, shared=False)
     try:
         for _ in range(10):
-            os.kill(cluster.pid("gateway"), signal.SIGSTOP)
-            threading.Timer(0.6, os.kill, (cluster.pid("gateway"), signal.SIGCONT)).start()
-            await trial.exec("true")
+            with stopped(cluster.pid("gateway")):
+                running = asyncio.ensure_future(trial.exec("true"))
+                await asyncio.sleep(0.6)
+            await running
         trial.note_timeout()
         with pytest.raises(ForkyardError, match="held it up"):
             await trial.exec("true")
