@@ -45,8 +45,6 @@ type instance struct {
 	// began is the record that it started from. It never changes.
 	began   *ledger.Sandbox
 	unwatch func() bool
-	// filesOnly says that it has left out the processes of that record's state. It is guarded by its box.
-	filesOnly bool
 	// at is its place in Host.all, and is guarded by Host.mu.
 	at int
 	// unexplained says that a pause has failed to capture it, although etcd, the store and the disk were well.
@@ -292,7 +290,6 @@ func (h *Host) salvageLocked(ctx context.Context, b *box, why error) (err error)
 	h.endLocked(b)
 	h.witnessSoon(ctx, b.record.Rev)
 	h.installLocked(b, started)
-	b.live.Load().filesOnly = true
 	return nil
 }
 

@@ -64,6 +64,7 @@ type Runtime interface {
 	Alone(context.Context) (_ context.Context, done func(), err error)
 	CaptureRemains(ctx context.Context, layer, keys *os.File, note []byte) (*sandbox.Capture, error)
 	TryGraft(ctx context.Context, grafted, onto snapshot.Root, state []byte, limits *api.Limits) error
+	TryRollback(context.Context, snapshot.Root, *api.Spec) error
 	CheckReadable(context.Context, snapshot.Root) error
 	Class() string
 	CloseEgress(bool)

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/cpuclass"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -114,35 +112,4 @@ func lookFor(ctx context.Context, store blob.Store, id pack.ID) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// checkRollback refuses a snapshot that is damaged or does not restore, while b's sandbox still has its state. Every other
-// error is left for the rollback itself to meet.
-func (h *Host) checkRollback(ctx context.Context, b *box, req *api.RollbackRequest) error {
-	id := req.Snapshot
-	snap, err := h.ledger.GetSnapshot(ctx, id)
-	if err != nil || cpuclass.Compatible(snap.Needs, h.self.Class) != nil {
-		return nil
-	}
-	if err = h.checkStillStored(ctx, snap.Root); err == nil {
-		_, err = snapshot.OpenGuarded(ctx, h.chunks, snap.Root, func() error { return errors.ErrUnsupported }) // a large state is not read twice
-	}
-	// It needs no trial of what it has itself started from, processes and all.
-	if in := b.live.Load(); in != nil && !req.Force && (in.filesOnly || !in.began.Root.Equal(snap.Root)) && (err == nil || errors.Is(err, errors.ErrUnsupported)) {
-		if err = take(ctx, h.working); err == nil {
-			err = in.TryRollback(ctx, snap.Root)
-			<-h.working
-		}
-	}
-	failure := failureOf(err)
-	if kind := failure.GetKind(); kind != api.Corrupt && kind != api.Incompatible && kind != api.LimitExceeded {
-		if req.Force || errors.Is(err, errors.ErrUnsupported) {
-			err = nil
-		}
-		return cmp.Or(ctx.Err(), err)
-	}
-	if now, err := h.ledger.GetSnapshot(ctx, id); err != nil || !now.Root.Equal(snap.Root) {
-		return nil // it has been compacted or deleted meanwhile
-	}
-	return api.Errorf(failure.Kind, "snapshot %s cannot be restored, so the sandbox is as it was: %s", id, failure.Message)
 }

@@ -138,7 +138,7 @@ func (rt *Runtime) TryGraft(ctx context.Context, grafted, onto snapshot.Root, st
 		return err
 	}
 	try := func(root snapshot.Root) error {
-		return rt.restoreOnTrial(ctx, &Capture{Root: root}, limits, forRollback, func() {})
+		return rt.restoreOnTrial(ctx, &Capture{Root: root}, &api.Spec{Limits: limits}, forRollback, func() {})
 	}
 	if err := try(grafted); willNotRestore(err) && errors.Is(try(onto), errRebuilt) {
 		return api.Errorf(api.Invalid, "with these grafts the processes cannot be restored (%s); fork a snapshot without them", api.FailureOf(err).Message)

@@ -8,10 +8,10 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// TryRollback restores root on trial, with the sandbox's limits, while the sandbox runs on. It succeeds only if root
-// has restored, as a rollback cannot be undone.
-func (s *Sandbox) TryRollback(ctx context.Context, root snapshot.Root) error {
-	err := s.trials.restore(ctx, &Capture{Root: root}, forRollback)
+// TryRollback restores root on trial, with the spec of the sandbox that is to be rolled back. The whole spec counts:
+// egress and services hold ports that the state may want. It succeeds only if root has restored, as a rollback cannot be undone.
+func (rt *Runtime) TryRollback(ctx context.Context, root snapshot.Root, spec *api.Spec) error {
+	err := rt.restoreOnTrial(ctx, &Capture{Root: root}, spec, forRollback, func() {})
 	switch {
 	case errors.Is(err, errRebuilt) || ctx.Err() != nil:
 		return ctx.Err()

@@ -17,9 +17,9 @@ import (
 )
 
 // No list of checks at a capture is ever complete, so each is restored once before anybody relies on it (rule 10). The trial
-// is an ordinary Start with the same limits, and so has a jail, ids and a disk of its own. It has no network and no commands,
-// and is killed before any of the programs' code runs. Only a failure that lies in the state refuses the capture. After any
-// other, and where waiting for room could lose the state, the capture goes ahead untried and says so. See journal/trial-restore.md.
+// is an ordinary Start with the same limits, and so has a jail, ids and a disk of its own. It has no commands, has a network
+// only for a rollback, and is killed before any of the programs' code runs. Only a failure that lies in the state refuses the capture.
+// After any other, and where waiting for room could lose the state, the capture goes ahead untried and says so. See journal/trial-restore.md.
 
 // A Trial is how a trial restore has ended. The zero value is none.
 type Trial string
@@ -158,12 +158,12 @@ func (t *trials) verdict(ctx context.Context, err error) (outcome Trial, refusal
 
 func (t *trials) restore(ctx context.Context, c *Capture, kind trialKind) error {
 	s := t.sandbox
-	return s.rt.restoreOnTrial(ctx, c, s.limits, kind, s.watchdog.noteProgress)
+	return s.rt.restoreOnTrial(ctx, c, &api.Spec{Limits: s.limits}, kind, s.watchdog.noteProgress)
 }
 
 // restoreOnTrial returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that
 // waits for the store outlives its killing.
-func (rt *Runtime) restoreOnTrial(outer context.Context, c *Capture, limits *api.Limits, kind trialKind, noteProgress func()) error {
+func (rt *Runtime) restoreOnTrial(outer context.Context, c *Capture, spec *api.Spec, kind trialKind, noteProgress func()) error {
 	done, reserved, err := rt.admitTrial(outer, c.trialRoom, kind)
 	if err != nil {
 		return err
@@ -180,7 +180,7 @@ func (rt *Runtime) restoreOnTrial(outer context.Context, c *Capture, limits *api
 	noteProgress()
 	defer noteProgress()
 	ended := make(chan error, 1)
-	root, opts := c.Root, Options{Spec: &api.Spec{Limits: limits}, Child: kind == forSnapshot || kind == forRollback, trial: true}
+	root, opts := c.Root, Options{Spec: spec, Child: kind == forSnapshot || kind == forRollback, trial: true}
 	opts.BeforeRunning = func() error { return errRebuilt }
 	rt.cfg.Scratch.Retain(root.Packs)
 	go func() {

@@ -61,9 +61,9 @@ func TestRoomForTrials(t *testing.T) {
 		y.trialBytes.Add(1 << 30)
 		ctx, cancel := context.WithTimeout(t.Context(), snapshotQueue/2)
 		defer cancel()
-		wantKind(t, b.TryRollback(ctx, c.Root), api.Refused) // RK-1
+		wantKind(t, y.TryRollback(ctx, c.Root, nil), api.Refused) // RK-1
 		y.trialBytes.Add(-1 << 30)
-		check(t, b.TryRollback(t.Context(), c.Root))
+		check(t, y.TryRollback(t.Context(), c.Root, nil))
 	})
 	t.Run("ThatNeighboursHaveIsWaitedFor", func(t *testing.T) {
 		y := y.another(t, 1<<30, Config{})

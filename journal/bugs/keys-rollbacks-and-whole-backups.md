@@ -23,7 +23,7 @@ Of 40 rollbacks beside collections, half of them racing their snapshot's deletio
 
 ## The rest
 **A rollback restores its snapshot on trial first,** as a capture does (rule 10), while the sandbox runs on. Damage, `Incompatible` and `LimitExceeded` refuse the rollback and change nothing. Any other failure of the trial can pass, so the rollback goes ahead.
-A sandbox that has itself started from that very snapshot skips the trial, so a search that returns to one state again and again pays once.
+A sandbox that has itself started from that very snapshot skips the trial, so a search that returns to one state again and again pays once. [That shortcut has gone since.](rollback-beside-egress.md)
 Otherwise it about doubles a rollback: medians of 124 to 144 ms against 55 to 77, in three alternating runs of 30 on an overloaded machine.
 The old behaviour had one documented use, which was nearly overlooked: a rollback that fails, and then `resume(or_files_only=True)`, gives the files of a snapshot that does not restore. That now needs `force`.
 

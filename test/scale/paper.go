@@ -194,6 +194,8 @@ func (*paperRuntime) TryGraft(context.Context, snapshot.Root, snapshot.Root, []b
 	return nil
 }
 
+func (*paperRuntime) TryRollback(context.Context, snapshot.Root, *api.Spec) error { return nil }
+
 func (*paperRuntime) CaptureRemains(context.Context, *os.File, *os.File, []byte) (*sandbox.Capture, error) {
 	return nil, os.ErrNotExist
 }

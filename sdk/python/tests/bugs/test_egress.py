@@ -7,8 +7,6 @@ import time
 
 import pytest
 
-import forkyard
-
 from .outside import SERVER, Outside
 from .rig import PYTHON, begin, control, expect, finish, outcome, sh, verdict
 
@@ -154,20 +152,3 @@ print(sum(s.connect_ex(({SERVER!r}, 80)) == 0 for s in held))
 def test_a_sandbox_with_egress_can_bind_the_resolvers_udp_port(yard):
     program = "print(error_of(lambda: socket.socket(type=socket.SOCK_DGRAM).bind(('', 53))))"
     expect("UDP's port 53", run(yard.create("base", network=True), program), "None")
-
-
-@pytest.mark.bug("FN-1", "generation after the failure: 2")
-def test_a_rollback_that_cannot_restore_beside_egress_changes_nothing(yard):
-    box = yard.create("base")
-    early = box.snapshot()
-    program = "import socket, time; s = socket.socket(2, 2); s.bind(('', 53)); open('/bound', 'w'); time.sleep(999)"
-    box.start(["python3", "-c", program])
-    box.exec("until [ -e /bound ]; do sleep 0.05; done")
-    bound = box.snapshot()
-    (child,) = early.fork(network=True)
-    try:
-        child.rollback(bound)
-    except forkyard.Incompatible:
-        expect("generation after the failure", child.info().generation, 1)
-    else:
-        child.stat("/bound")
