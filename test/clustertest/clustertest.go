@@ -75,9 +75,26 @@ type Cluster struct {
 }
 
 // Start starts a cluster with the given flags of `up`, and stops it when the test ends.
+// Where the flags allow, it begins as a copy of one that has the base image: prepared.sh says what copies share.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	return start(&Cluster{t: t, Dir: t.TempDir(), flags: flags})
+	dir := t.TempDir()
+	prepared(t, "copy", append([]string{dir}, flags...)...)
+	t.Cleanup(func() { prepared(t, "check") })
+	return start(&Cluster{t: t, Dir: dir, flags: flags})
+}
+
+func prepared(t testing.TB, action string, args ...string) {
+	t.Helper()
+	binary, err := Binary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := filepath.Join(Checkout(), "test/clustertest/prepared.sh")
+	out, err := exec.Command(script, append([]string{action, binary}, args...)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %s: %v\n%s", script, action, err, out)
+	}
 }
 
 // StartBuild is Start with another binary.

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from known_bugs import pytest_runtest_makereport  # noqa: F401
 from ports import reserve_address
+from prepared import prepared
 
 from forkyard import AsyncClient, Client
 
@@ -33,7 +34,7 @@ def pytest_exception_interact(report):
 @pytest.fixture(scope="session", autouse=True)
 def cluster():
     """Starts the cluster, puts its variables in the environment, and yields its directory."""
-    with tempfile.TemporaryDirectory(prefix="forkyard-sdk-", dir="/var/tmp") as name:
+    with tempfile.TemporaryDirectory(prefix="forkyard-sdk-", dir="/var/tmp") as name, prepared(name):
         directory = Path(name)
         flags = ["--dir", directory, "--hosts", "2", "--host-memory", "4GiB", "--listen", "127.0.0.1:0"]
         up = subprocess.Popen([BINARY, "up", *flags])

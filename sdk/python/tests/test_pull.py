@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY
+from prepared import prepared
 from real_registry import BASIC, LOGIN, digest, layer, running_registry
 
 from forkyard import AsyncClient, Client, Invalid, NotFound, Unavailable
@@ -23,7 +24,7 @@ MIB = 1 << 20
 @pytest.fixture(scope="module", autouse=True)
 def cluster():
     """One of its own, as nothing else may add to its store."""
-    with tempfile.TemporaryDirectory(prefix="forkyard-pull-", dir="/var/tmp") as name:
+    with tempfile.TemporaryDirectory(prefix="forkyard-pull-", dir="/var/tmp") as name, prepared(name):
         flags = ["--dir", name, "--hosts", "2", "--host-memory", "4GiB", "--listen", "127.0.0.1:0"]
         with subprocess.Popen([BINARY, "up", *flags]) as up:
             try:
