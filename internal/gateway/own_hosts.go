@@ -2,53 +2,42 @@ package gateway
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
-// inherited are the hosts and janitors that etcd listed when the gateway started. If that etcd is a backup's, they may still be serving the
-// cluster that it was taken from, and they take any gateway's calls. So none is called until it has itself been seen to renew here.
-type inherited struct {
-	members *ledger.Members
-	// unproven has the first beat of each that is yet to, by its ledger.IncarnationID.
-	unproven sync.Map
-}
+// inherited keeps the gateway from calling the hosts and janitors that its etcd has only inherited from a backup (ledger/own_members.go).
+type inherited struct{ members *ledger.Members }
 
-// inheritHosts waits for as long as a renewal usually takes.
+// inheritHosts waits until the members have renewed, but only for as long as a renewal usually takes.
 func inheritHosts(ctx context.Context, members *ledger.Members) *inherited {
-	in := &inherited{members: members}
-	for _, s := range members.List() {
-		if s.State == ledger.Live {
-			in.unproven.Store(s.ID, s.Beat)
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, 3*ledger.RenewInterval/2)
 	defer cancel()
-	for !in.haveRenewed() && sleep(ctx, 20*time.Millisecond) == nil {
+	isAwaited := func(s ledger.Status) bool { return s.State == ledger.Live && !s.RenewsHere }
+	for slices.ContainsFunc(members.List(), isAwaited) && sleep(ctx, 20*time.Millisecond) == nil {
 		_ = members.Refresh(ctx) // it is also done in the background
 	}
-	return in
-}
-
-func (in *inherited) haveRenewed() bool {
-	all := true
-	for id := range in.unproven.Range {
-		all = in.mayCall(id.(ledger.IncarnationID)) && all
-	}
-	return all
+	return &inherited{members}
 }
 
 func (in *inherited) mayCall(id ledger.IncarnationID) bool {
-	first, unproven := in.unproven.Load(id)
-	if !unproven {
-		return true
-	}
 	s, _ := in.members.Get(id)
-	if s.State != ledger.Live || s.Beat == first {
-		return false
-	}
-	in.unproven.Delete(id)
-	return true
+	return s.RenewsHere
+}
+
+// guard refuses the calls that are made to a host outside peer.do, which checks the streams too.
+func (in *inherited) guard(host ledger.Status) connect.Interceptor {
+	return connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+			if !in.mayCall(host.ID) {
+				return nil, api.Errorf(api.Unavailable, "host %s is not renewing in this gateway's etcd", host.Name)
+			}
+			return next(ctx, req)
+		}
+	})
 }

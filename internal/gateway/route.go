@@ -33,7 +33,7 @@ func (g *Gateway) peer(status ledger.Status) *peer {
 	defer g.mu.Unlock()
 	p := g.peers[status.ID]
 	if p == nil {
-		p = &peer{id: status.ID, name: status.Name, host: g.dialer.Host(status.Address), guest: g.dialer.Guest(status.Address), inherited: g.inherited, stillness: &g.stillness}
+		p = &peer{id: status.ID, name: status.Name, host: g.dialer.HostWith(status.Address, g.inherited.guard(status)), guest: g.dialer.Guest(status.Address), inherited: g.inherited, stillness: &g.stillness}
 		p.life, p.bury = context.WithCancel(context.Background())
 		g.peers[status.ID] = p
 	}

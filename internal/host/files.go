@@ -52,16 +52,15 @@ func openCache(ctx context.Context, config Config, scratch *pack.Scratch) (*cach
 }
 
 func followPeers(ctx context.Context, config Config, chunks *cache.Cache) {
-	dialer, members := wire.NewPeerDialer(config.Keys), config.Ledger.NewPeers()
-	for delay := time.Second; sleep(ctx, delay); delay = min(2*delay, 8*time.Second) {
-		if members.Refresh(ctx) != nil {
+	dialer, peers := wire.NewPeerDialer(config.Keys), config.Ledger.NewPeers().NewOwnHosts()
+	for delay := time.Duration(0); sleep(ctx, delay); delay = min(max(2*delay, ledger.RenewInterval), 8*time.Second) {
+		hosts, err := peers.List(ctx)
+		if err != nil {
 			continue // the old list will do
 		}
 		var urls []string
-		for _, s := range members.List() {
-			if s.Role == ledger.Host && s.State == ledger.Live {
-				urls = append(urls, dialer.URL(s.Address))
-			}
+		for _, s := range hosts {
+			urls = append(urls, dialer.URL(s.Address))
 		}
 		chunks.SetPeers(urls, dialer.HTTP)
 	}

@@ -200,6 +200,8 @@ func batchOf(overdue []*ledger.Sandbox) *api.HostBatch {
 	return batch
 }
 
+var errNotRenewing = errors.New("the host has not been seen to renew in this etcd")
+
 // askHost returns nil for a host that is not live.
 func askHost[R any](
 	ctx context.Context, j *Janitor, id ledger.IncarnationID, what string,
@@ -208,6 +210,9 @@ func askHost[R any](
 	host, ok := j.members.Get(id)
 	if !ok || host.State != ledger.Live {
 		return nil, nil
+	}
+	if !host.RenewsHere { // this etcd may be a backup's, whose hosts still serve the real cluster
+		return nil, errNotRenewing
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -28,7 +28,7 @@ type part struct{ index, of uint32 }
 // bytes is dealt out. It returns none if one janitor is enough.
 func (j *Janitor) helpers(stored uint64) (addresses []string) {
 	for _, s := range j.members.Janitors() {
-		if uint64(len(addresses)) < stored/j.partBytes {
+		if s.RenewsHere && uint64(len(addresses)) < stored/j.partBytes {
 			addresses = append(addresses, s.Address)
 		}
 	}

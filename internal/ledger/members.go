@@ -101,10 +101,14 @@ type Status struct {
 	Beat int64
 	// Heard is when a Members view last saw Beat rise.
 	Heard time.Time
+	// RenewsHere says that a Members view with loads has seen it register or renew. Until then, nobody may call it (own_members.go).
+	RenewsHere bool
 
 	rev int64
 	// seen is when a Members view first had it.
 	seen time.Time
+	// justRenewed says that its Beat is later than the view before.
+	justRenewed bool
 }
 
 func (m Member) encode(dead bool) ([]byte, error) {

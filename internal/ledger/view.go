@@ -75,11 +75,16 @@ func (m *Members) Refresh(ctx context.Context) error {
 	if m.loads {
 		beats = []kv.Op{kv.Prefix(beatPrefix)}
 	}
-	res, err := m.ledger.retry(ctx, kv.Txn{
+	retried := false
+	timeout := func(try int) time.Duration {
+		retried = try > 0
+		return m.ledger.timeout(try)
+	}
+	res, err := m.ledger.retryWithin(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Unchanged(rosterKey, old.roster)},
 		Then: beats,
 		Else: append(slices.Clone(beats), kv.Get(rosterKey), readMembers(), kv.Prefix(missingPrefix).Keys(), kv.Get(levelKey), kv.Prefix(suspectPrefix)),
-	})
+	}, timeout)
 	if err != nil {
 		return err
 	}
@@ -98,6 +103,7 @@ func (m *Members) Refresh(ctx context.Context) error {
 		if err := next.setBeats(old, res.Replies[0].Pairs); err != nil {
 			return err
 		}
+		next.noteRenewals(old, retried)
 	}
 	// A concurrent refresh wins only if it is newer. If there was none, an
 	// older revision means that etcd was restored.

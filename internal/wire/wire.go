@@ -179,8 +179,11 @@ func (d *Dialer) Ping(ctx context.Context, addr string) error {
 func (d *Dialer) URL(addr string) string { return d.scheme + addr }
 
 // Host returns a client of the host at addr.
-func (d *Dialer) Host(addr string) apiconnect.HostClient {
-	return apiconnect.NewHostClient(d.HTTP, d.URL(addr), connect.WithInterceptors(tracing...))
+func (d *Dialer) Host(addr string) apiconnect.HostClient { return d.HostWith(addr) }
+
+// HostWith is Host, with interceptors that see each call first.
+func (d *Dialer) HostWith(addr string, first ...connect.Interceptor) apiconnect.HostClient {
+	return apiconnect.NewHostClient(d.HTTP, d.URL(addr), connect.WithInterceptors(first...), connect.WithInterceptors(tracing...))
 }
 
 // Guest returns a client of the sandboxes on the host at addr.
