@@ -2,12 +2,17 @@ package blob
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 )
 
 func TestTheRegionIsTheHostsOwn(t *testing.T) {
@@ -21,6 +26,38 @@ func TestTheRegionIsTheHostsOwn(t *testing.T) {
 	} {
 		if cfg, err := parseS3(url); cfg.region != want {
 			t.Errorf("%s is in %s: %v", url, cfg.region, err)
+		}
+	}
+}
+
+// expressInMemory answers a session and a write, and opens no socket. It notes each request's host and the service in its signature.
+type expressInMemory struct{ requests *[]string }
+
+func (e expressInMemory) RoundTrip(r *http.Request) (*http.Response, error) {
+	scope, _, _ := strings.Cut(r.Header.Get("Authorization"), "/aws4_request")
+	*e.requests = append(*e.requests, r.URL.Host+" "+path.Base(scope))
+	const session = `<CreateSessionResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Credentials><AccessKeyId>a</AccessKeyId>` +
+		`<SecretAccessKey>b</SecretAccessKey><SessionToken>c</SessionToken><Expiration>2099-01-01T00:00:00Z</Expiration></Credentials></CreateSessionResult>`
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: io.NopCloser(strings.NewReader(session)), Request: r}, nil
+}
+
+func TestADirectoryBucketsObjectsGoToItsZone(t *testing.T) {
+	const bucket, zone = "name--usw2-az1--x-s3", "s3express-usw2-az1.us-west-2.amazonaws.com"
+	const dualstack = "s3express-usw2-az1.dualstack.us-west-2.amazonaws.com"
+	for host, want := range map[string]string{
+		zone: zone, zone + ":443": zone, dualstack: dualstack,
+		"s3express-control.us-west-2.amazonaws.com": zone, "s3.us-west-2.amazonaws.com": zone,
+	} {
+		var requests []string
+		cfg, err := parseS3("key:secret@" + host + "/" + bucket)
+		check(t, err)
+		client, err := cfg.newClient(host, cfg.key, expressInMemory{&requests})
+		check(t, err)
+		_, err = client.PutObject(t.Context(), bucket, "packs/a", strings.NewReader("x"), 1, "", "", minio.PutObjectOptions{DisableContentSha256: true})
+		check(t, err)
+		want = bucket + "." + want + " s3express"
+		if !slices.Equal(requests, []string{want, want}) {
+			t.Errorf("for %s, the session and the write were %q", host, requests)
 		}
 	}
 }

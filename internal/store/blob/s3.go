@@ -104,6 +104,14 @@ func newTransport(tls bool) (*http.Transport, error) {
 	return transport, nil
 }
 
+func (cfg s3Config) newClient(host string, keys *credentials.Credentials, sender http.RoundTripper) (*minio.Core, error) {
+	options := &minio.Options{Creds: keys, Secure: cfg.tls, Region: cfg.region, Transport: sender, MaxRetries: 1}
+	if s3utils.IsS3ExpressBucket(cfg.bucket) && s3utils.IsAmazonEndpoint(url.URL{Host: host}) {
+		return newExpressClient(host, options)
+	}
+	return minio.NewCore(host, options)
+}
+
 func openS3(ctx context.Context, rest string) (Store, error) {
 	cfg, err := parseS3(rest)
 	if err != nil {
@@ -123,9 +131,7 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 		isExpress: s3utils.IsS3ExpressBucket(cfg.bucket), isGoogle: s3utils.IsGoogleEndpoint(url.URL{Host: cfg.hosts[0]}),
 	}
 	for _, host := range cfg.hosts {
-		client, err := minio.NewCore(host, &minio.Options{
-			Creds: keys, Secure: cfg.tls, Region: cfg.region, Transport: sender, MaxRetries: 1,
-		})
+		client, err := cfg.newClient(host, keys, sender)
 		if err != nil {
 			return nil, fmt.Errorf("S3 endpoint: %w", err)
 		}
