@@ -22,6 +22,8 @@ type chore struct {
 	do   func(context.Context) error
 	// onlyFirst leaves it to the first janitor.
 	onlyFirst bool
+	// freesEtcd lifts that while etcd is at its quota, since no janitor can then register to become the first.
+	freesEtcd bool
 }
 
 // choreFailures is more than a short outage, which the status shows by itself, can cause.
@@ -33,7 +35,8 @@ func (j *Janitor) repeat(ctx context.Context, c chore) error {
 	for failures, refused := 0, false; ctx.Err() == nil; {
 		began, interval := time.Now(), c.interval
 		var err error
-		if _, failing := j.failing.Load(c.name); failing || !c.onlyFirst || j.isFirst() {
+		_, failing := j.failing.Load(c.name)
+		if failing || !c.onlyFirst || j.isFirst() || c.freesEtcd && j.ledger.CheckQuota() != nil {
 			err = c.do(ctx)
 		}
 		if refused && err == nil { // another janitor may have left it nothing to write
@@ -66,13 +69,13 @@ func (j *Janitor) isReported(err error) bool {
 	return j.stranded() || slices.ContainsFunc([]error{errRestored, errHeld, errWrongStore, ledger.ErrStoreInUse, blob.ErrLifecycle}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-// awaitListed waits until the janitor can tell whether it is first.
+// awaitListed waits until the janitor can tell whether it is first, or until it finds that etcd is too full to list it.
 func (j *Janitor) awaitListed(ctx context.Context) {
 	isSelf := func(s ledger.Status) bool {
 		self := j.self.Load()
 		return self != nil && s.ID == self.ID
 	}
-	for ctx.Err() == nil && !slices.ContainsFunc(j.members.Janitors(), isSelf) {
+	for ctx.Err() == nil && !slices.ContainsFunc(j.members.Janitors(), isSelf) && j.ledger.CheckQuota() == nil {
 		select {
 		case <-time.After(ledger.RenewInterval):
 		case <-ctx.Done():

@@ -166,7 +166,12 @@ func (j *Janitor) Run(parent context.Context) error {
 	ifFirst("snapshots' expiry", expiryInterval, 0, j.expireSnapshots)
 	ifFirst("runs", expiryInterval, 0, j.tendRuns())
 	ifFirst("tidying", tidyInterval, 0, (&tidier{ledger: j.ledger, clock: j.clock}).step)
-	atOnceIfFirst("compacting history", historyInterval, 0, (&history{ledger: j.ledger}).checkedStep)
+	tasks.Go(func() {
+		j.awaitListed(ctx)
+		compact := (&history{ledger: j.ledger}).checkedStep
+		stop(j.repeat(ctx, chore{name: "compacting history", interval: historyInterval, do: compact, onlyFirst: true, freesEtcd: true}))
+	})
+	every("etcd's files", probeInterval, 0, j.ledger.CheckEtcdFiles)
 	ifFirst("sweeping terms", historyInterval, 0, j.sweepTerms())
 	ifFirst("marking the store", markInterval, 0, j.markOnDemand)
 	ifFirst("collection", collectInterval, restFactor, j.collectInBackground())

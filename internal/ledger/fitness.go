@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger/kv"
@@ -58,9 +61,33 @@ func judge(space kv.Space) error {
 	if _, err := fmt.Sscanf(space.Version, "3.%d", &minor); err == nil && minor < oldestMinor {
 		return fmt.Errorf("etcd %s is too old: upgrade it to 3.%d or later", space.Version, oldestMinor)
 	}
+	if space.Spent {
+		slog.Error("no host or janitor can join the cluster", "err", errNoSpace)
+	}
 	if space.Quota > 0 && space.Quota < advisedQuota {
 		slog.Warn("new sandboxes are refused above a third of etcd's quota; for a large cluster raise its --quota-backend-bytes",
 			"quota_mib", space.Quota>>20, "advised_mib", advisedQuota>>20)
+	}
+	return nil
+}
+
+// CheckEtcdFiles fails if a member's file is near the quota though much of it is free. The quota counts the file, which
+// shrinks only in a defragmentation, and one member that reaches it stops all writes. Our own limits count the pages in use.
+func (l *Ledger) CheckEtcdFiles(ctx context.Context) error {
+	members, ok := l.store.(kv.Cluster)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestTry)
+	defer cancel()
+	spaces := members.EachSpace(ctx)
+	for _, address := range slices.Sorted(maps.Keys(spaces)) {
+		space := spaces[address]
+		quota := cmp.Or(max(space.Quota, 0), stockQuota)
+		if space.File > quota/6*5 && space.Used < quota/3*2 {
+			return fmt.Errorf("the file of etcd's member %s takes %d MiB of its quota of %d MiB, though only %d are in use, and at the quota etcd refuses all writes; "+
+				"run `etcdctl defrag` on one member at a time", address, space.File>>20, quota>>20, space.Used>>20)
+		}
 	}
 	return nil
 }

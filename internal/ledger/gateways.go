@@ -27,12 +27,19 @@ const (
 func (l *Ledger) AnnounceGateway(ctx context.Context, address string, ips []string) error {
 	build := fmt.Sprint(version.String(), levelSeparator, level.Top)
 	value := []byte(strings.Join(append([]string{build}, ips...), " "))
-	seen, err := l.announce(ctx, address, value, nil)
-	if err != nil {
-		return err
+	// An etcd at its quota takes no announcement until it has room. The gateway serves meanwhile, so that `status` can say why.
+	l.measureSpace(ctx)
+	var seen map[int64]time.Time
+	var err error
+	var delay time.Duration
+	if l.CheckQuota() == nil {
+		if seen, err = l.announce(ctx, address, value, nil); err != nil {
+			return err
+		}
+		delay = announceEvery
 	}
 	go func() {
-		for sleep(ctx, announceEvery) == nil {
+		for ; sleep(ctx, delay) == nil; delay = announceEvery {
 			if seen, err = l.announce(ctx, address, value, seen); err != nil {
 				slog.Warn("cannot announce the gateway", "err", err)
 			}

@@ -107,15 +107,16 @@ func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
-	founding, reads := append(bar(randomName(), level.Top), putLevel(level.Top)), []kv.Op{kv.Get(clusterKey), kv.Get(levelKey), kv.Get(provisionalKey)}
-	if config.Provisional {
-		founding = append(founding, kv.Put(provisionalKey, nil))
+	// An etcd at its quota refuses a transaction that has a write in either branch, so the first only reads.
+	reads := []kv.Op{kv.Get(clusterKey), kv.Get(levelKey), kv.Get(provisionalKey)}
+	res, err := l.retry(ctx, kv.Txn{Then: reads})
+	if err == nil && res.Replies[0].One().Rev == 0 {
+		founding := append(bar(randomName(), level.Top), putLevel(level.Top))
+		if config.Provisional {
+			founding = append(founding, kv.Put(provisionalKey, nil))
+		}
+		res, err = l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Absent(clusterKey)}, Then: slices.Concat(founding, reads), Else: reads})
 	}
-	res, err := l.retry(ctx, kv.Txn{
-		If:   []kv.Cmp{kv.Absent(clusterKey)},
-		Then: slices.Concat(founding, reads),
-		Else: reads,
-	})
 	if err == nil {
 		found := res.Replies[len(res.Replies)-len(reads):]
 		l.cluster, _ = decodeCluster(found[0].One())

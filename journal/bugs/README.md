@@ -111,6 +111,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A drained host takes sandboxes again once its daemon starts afresh, as after a cut from etcd](drain-is-forgotten.md)
 - [`tcdrain` failed, `pread` was short, `..` led to the root, and ids came again](drains-parents-and-ids.md)
 - [A backup that was tried out beside its cluster harmed that cluster](drill-beside-the-cluster.md)
+- [The janitor of a restore test destroyed the real cluster's sandboxes](drill-calls-real-hosts.md)
 - [A drill with its own store called the real cluster's hosts](drills-janitor-vouches-for-hosts.md)
 - [A thread that died at the wrong moment could fail a first write with `ETXTBSY`](dying-thread-fails-a-write.md)
 - [Through E2B, a sample can read ARG values](e2b-arg.md)
@@ -142,6 +143,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A host stood still while a busy disk read its own code](evicted-code.md)
 - [A pause used up the timeout of Inspect's `exec_remote`](exec-remote-timeout.md)
 - [Replacing an API key lost Docker's execs](exec-sealed-with-the-old-key.md)
+- [The documented S3 Express URL reached ordinary S3](express-endpoint.md)
 - [A `remove` that had failed landed later](failed-call-lands-later.md)
 - [A restore that failed could let its programs run](failed-restore-runs.md)
 - [A resume that failed left a lost sandbox paused](failed-resume-hides-a-loss.md)
@@ -450,6 +452,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A stale hint makes a sandbox unreachable](stale-hint.md)
 - [After a reboot, deploy/'s scripts can take one daemon for another, and so pass over one or stop the wrong one](stale-pid-files.md)
 - [A stall could fail the first write to a mapped file](stall-fails-a-first-write.md)
+- [No role could start beside a full etcd, and nothing watched the size of etcd's file](start-at-nospace.md)
 - [A job from `start` failed in a stall, and what it left was scored](started-job-in-a-stall.md)
 - [Discards starved a page fault](starved-fault.md)
 - [`cluster.sh stop` on all machines at once loses running sandboxes, and exits with 0](stop-on-all-machines.md)

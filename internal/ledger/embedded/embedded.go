@@ -3,6 +3,7 @@
 package embedded
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type Config struct {
 	Listen string
 	// Cert, Key and CA are PEM files. With them, clients need a certificate too.
 	Cert, Key, CA string
+	// Quota is in bytes. The default is 8 GiB.
+	Quota int64
 	// NoSync skips fsync, and is only for tests.
 	// It is off, as a crash of the machine would lose acknowledged records. Turn it on where the data is thrown away and commits should not
 	// wait for the disk; the gain was not measured. It has no journal entry.
@@ -61,7 +64,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	if config.NoSync {
 		c.BcryptCost = 4 // the usual takes over a second under the race detector
 	}
-	c.QuotaBackendBytes = 8 << 30
+	c.QuotaBackendBytes = cmp.Or(config.Quota, 8<<30)
 	// A lone member has nobody to wait for before it elects itself.
 	c.TickMs, c.ElectionMs = 20, 200
 	// Janitors compact sooner. This is for when none runs.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -103,7 +104,7 @@ func (e *etcd) try(ctx context.Context, call func(context.Context, *grpc.ClientC
 	if !errors.Is(ctx.Err(), context.Canceled) {
 		moveOn()
 	}
-	return fmt.Errorf("%s: %w", strings.TrimPrefix(e.conns[i].Target(), "passthrough:///"), err)
+	return fmt.Errorf("%s: %w", addressOf(e.conns[i]), err)
 }
 
 func (e *etcd) Compact(ctx context.Context, rev int64) error {
@@ -115,17 +116,46 @@ func (e *etcd) Compact(ctx context.Context, rev int64) error {
 
 func (e *etcd) Space(ctx context.Context) (space Space, err error) {
 	err = e.try(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
-		res, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
-		if err == nil {
-			spent := slices.ContainsFunc(res.Errors, func(alarm string) bool { return strings.Contains(alarm, pb.AlarmType_NOSPACE.String()) })
-			space = Space{Used: res.DbSizeInUse, Quota: res.DbSizeQuota, Spent: spent, Version: res.Version}
-			if space.Quota == 0 {
-				space.Quota = e.quotas[conn].get(ctx)
-			}
-		}
+		space, err = e.spaceOf(ctx, conn)
 		return err
 	})
 	return space, err
+}
+
+func (e *etcd) EachSpace(ctx context.Context) map[string]Space {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	spaces := map[string]Space{}
+	for _, conn := range e.conns {
+		all.Go(func() {
+			space, err := e.spaceOf(ctx, conn)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			spaces[addressOf(conn)] = space
+		})
+	}
+	all.Wait()
+	return spaces
+}
+
+func (e *etcd) spaceOf(ctx context.Context, conn *grpc.ClientConn) (Space, error) {
+	res, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return Space{}, err
+	}
+	spent := slices.ContainsFunc(res.Errors, func(alarm string) bool { return strings.Contains(alarm, pb.AlarmType_NOSPACE.String()) })
+	space := Space{Used: res.DbSizeInUse, File: res.DbSize, Quota: res.DbSizeQuota, Spent: spent, Version: res.Version}
+	if space.Quota == 0 {
+		space.Quota = e.quotas[conn].get(ctx)
+	}
+	return space, nil
+}
+
+func addressOf(conn *grpc.ClientConn) string {
+	return strings.TrimPrefix(conn.Target(), "passthrough:///")
 }
 
 func (e *etcd) Txn(ctx context.Context, txn Txn) (result Result, err error) {

@@ -24,6 +24,8 @@ type Store interface {
 type Space struct {
 	// Quota is zero if the store does not say.
 	Used, Quota int64
+	// File is the size of the member's file, free pages included. etcd compares this, and not Used, with Quota.
+	File int64
 	// Spent says that the quota has been reached, and that every write fails until an operator clears the alarm.
 	Spent bool
 	// Version is that of the member that has answered.

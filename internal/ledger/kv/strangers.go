@@ -15,6 +15,8 @@ var errStranger = errors.New("this member belongs to another etcd cluster, which
 type Cluster interface {
 	// MoveOn sends the next try to the next member.
 	MoveOn()
+	// EachSpace asks every member, and returns by its address what each says before ctx ends.
+	EachSpace(ctx context.Context) map[string]Space
 	// Expect fails, from now on, the tries at a member whose value of key is not ours, unless most members are of its cluster.
 	Expect(key string, isOurs func(value []byte) bool)
 }

@@ -1,0 +1,20 @@
+# No role could start beside a full etcd, and nothing watched the size of etcd's file
+
+Both were found by reading etcd 3.7.4's `storage/quota.go`, and then tried on a real member with a quota of 8 MiB.
+
+**How it showed.** At `NOSPACE` a gateway never became ready, and a janitor said to check etcd's address. So after a restart nobody compacted, and `status` could not say why.
+After a compaction the file keeps its size. The quota counts the file and we count the pages in use, so the alarm could return while `status` showed room.
+
+**Cause.** etcd charges a transaction for its dearer branch, and a role's first transaction always carried the writes that found a cluster.
+Two more writes stood behind that one: a gateway announces itself before it serves, and a janitor compacts only once it has registered and is the first.
+
+**Fix.** A role reads first, founds a cluster only if there is none, and logs the alarm. At `NOSPACE` a gateway announces itself in the background, and every janitor compacts.
+Janitors ask every member for its size every 5 s, and report a file above five sixths of the quota of which under two thirds is in use. A host still waits, as it cannot register.
+
+| Other options | Why not |
+|---|---|
+| Refuse new records by the file's size | The file never shrinks by itself, so one busy hour would refuse work for good. |
+| Defragment automatically | It blocks the member, and needs the role `root`. |
+| Ask every member in each role's own measurement | That runs twice a second in every gateway and busy host, and a frozen member would delay it. |
+
+**Tests.** `TestRolesStartBesideAFullEtcdAndSayWhatItNeeds` failed without the fix, at the gateway's start. `TestAJanitorThatStartsBesideAFullEtcdCompactsIt` runs in simulated time.
