@@ -36,7 +36,9 @@ type ReserveRequest struct {
 	// The children will be recorded under this one. Any other at its address answers UNAVAILABLE.
 	Incarnation string `protobuf:"bytes,53,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Another host would do, and can reach the store. So one that cannot answers UNAVAILABLE.
-	Elsewhere     bool `protobuf:"varint,54,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere bool `protobuf:"varint,54,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// Unless it is zero, the caller would rather be refused than wait longer than this for its sandboxes to start, queueing included.
+	Within        *durationpb.Duration `protobuf:"bytes,55,opt,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *ReserveRequest) GetElsewhere() bool {
 		return x.Elsewhere
 	}
 	return false
+}
+
+func (x *ReserveRequest) GetWithin() *durationpb.Duration {
+	if x != nil {
+		return x.Within
+	}
+	return nil
 }
 
 type ReserveResponse struct {
@@ -945,7 +954,7 @@ var File_api_host_proto protoreflect.FileDescriptor
 
 const file_api_host_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xff\x01\n" +
+	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\x02\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12/\n" +
 	"\x05queue\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x1b\n" +
@@ -953,7 +962,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x16\n" +
 	"\x06branch\x18\f \x01(\bR\x06branch\x12 \n" +
 	"\vincarnation\x185 \x01(\tR\vincarnation\x12\x1c\n" +
-	"\telsewhere\x186 \x01(\bR\telsewhere\"G\n" +
+	"\telsewhere\x186 \x01(\bR\telsewhere\x121\n" +
+	"\x06within\x187 \x01(\v2\x19.google.protobuf.DurationR\x06within\"G\n" +
 	"\x0fReserveResponse\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\"\x9c\x01\n" +
@@ -1114,75 +1124,76 @@ var file_api_host_proto_goTypes = []any{
 var file_api_host_proto_depIdxs = []int32{
 	17, // 0: forkyard.v1.ReserveRequest.queue:type_name -> google.protobuf.Duration
 	17, // 1: forkyard.v1.ReserveRequest.waited:type_name -> google.protobuf.Duration
-	12, // 2: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
-	18, // 3: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
-	18, // 4: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
-	17, // 5: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
-	17, // 6: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
-	13, // 7: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
-	17, // 8: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
-	9,  // 9: forkyard.v1.HostBatch.copies:type_name -> forkyard.v1.RecordCopy
-	14, // 10: forkyard.v1.HostBatch.labels:type_name -> forkyard.v1.HostBatch.LabelsEntry
-	15, // 11: forkyard.v1.HostBatch.generations:type_name -> forkyard.v1.HostBatch.GenerationsEntry
-	16, // 12: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
-	19, // 13: forkyard.v1.Answer.failure:type_name -> forkyard.v1.Failure
-	20, // 14: forkyard.v1.Answer.image:type_name -> forkyard.v1.Image
-	21, // 15: forkyard.v1.Answer.renewal:type_name -> forkyard.v1.Renewal
-	17, // 16: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
-	22, // 17: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
-	17, // 18: forkyard.v1.Life.overdue:type_name -> google.protobuf.Duration
-	23, // 19: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
-	10, // 20: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
-	24, // 21: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
-	0,  // 22: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
-	2,  // 23: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
-	7,  // 24: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
-	5,  // 25: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
-	7,  // 26: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
-	7,  // 27: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
-	7,  // 28: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
-	7,  // 29: forkyard.v1.Host.NoteWait:input_type -> forkyard.v1.HostBatch
-	25, // 30: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
-	7,  // 31: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
-	26, // 32: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	27, // 33: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
-	28, // 34: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
-	29, // 35: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
-	30, // 36: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
-	30, // 37: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
-	3,  // 38: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
-	4,  // 39: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
-	25, // 40: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
-	6,  // 41: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
-	7,  // 42: forkyard.v1.Host.Drain:input_type -> forkyard.v1.HostBatch
-	31, // 43: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	1,  // 44: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
-	11, // 45: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
-	11, // 46: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
-	25, // 47: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
-	11, // 48: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
-	11, // 49: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
-	7,  // 50: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
-	25, // 51: forkyard.v1.Host.NoteWait:output_type -> forkyard.v1.Empty
-	7,  // 52: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
-	11, // 53: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
-	32, // 54: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	33, // 55: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
-	33, // 56: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
-	34, // 57: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
-	35, // 58: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
-	35, // 59: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
-	36, // 60: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
-	25, // 61: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
-	37, // 62: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
-	25, // 63: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
-	7,  // 64: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
-	20, // 65: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
-	44, // [44:66] is the sub-list for method output_type
-	22, // [22:44] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 2: forkyard.v1.ReserveRequest.within:type_name -> google.protobuf.Duration
+	12, // 3: forkyard.v1.PastLogsRequest.labels:type_name -> forkyard.v1.PastLogsRequest.LabelsEntry
+	18, // 4: forkyard.v1.GraftRequest.onto:type_name -> forkyard.v1.Graft
+	18, // 5: forkyard.v1.GraftRequest.grafts:type_name -> forkyard.v1.Graft
+	17, // 6: forkyard.v1.HostBatch.queue:type_name -> google.protobuf.Duration
+	17, // 7: forkyard.v1.HostBatch.waited:type_name -> google.protobuf.Duration
+	13, // 8: forkyard.v1.HostBatch.lives:type_name -> forkyard.v1.HostBatch.LivesEntry
+	17, // 9: forkyard.v1.HostBatch.deadline:type_name -> google.protobuf.Duration
+	9,  // 10: forkyard.v1.HostBatch.copies:type_name -> forkyard.v1.RecordCopy
+	14, // 11: forkyard.v1.HostBatch.labels:type_name -> forkyard.v1.HostBatch.LabelsEntry
+	15, // 12: forkyard.v1.HostBatch.generations:type_name -> forkyard.v1.HostBatch.GenerationsEntry
+	16, // 13: forkyard.v1.HostBatch.services:type_name -> forkyard.v1.HostBatch.ServicesEntry
+	19, // 14: forkyard.v1.Answer.failure:type_name -> forkyard.v1.Failure
+	20, // 15: forkyard.v1.Answer.image:type_name -> forkyard.v1.Image
+	21, // 16: forkyard.v1.Answer.renewal:type_name -> forkyard.v1.Renewal
+	17, // 17: forkyard.v1.Life.ttl:type_name -> google.protobuf.Duration
+	22, // 18: forkyard.v1.Life.expires:type_name -> google.protobuf.Timestamp
+	17, // 19: forkyard.v1.Life.overdue:type_name -> google.protobuf.Duration
+	23, // 20: forkyard.v1.HostOutcomes.outcomes:type_name -> forkyard.v1.Outcome
+	10, // 21: forkyard.v1.HostBatch.LivesEntry.value:type_name -> forkyard.v1.Life
+	24, // 22: forkyard.v1.HostBatch.ServicesEntry.value:type_name -> forkyard.v1.Service
+	0,  // 23: forkyard.v1.Host.Reserve:input_type -> forkyard.v1.ReserveRequest
+	2,  // 24: forkyard.v1.Host.Start:input_type -> forkyard.v1.StartRequest
+	7,  // 25: forkyard.v1.Host.Resume:input_type -> forkyard.v1.HostBatch
+	5,  // 26: forkyard.v1.Host.Fetch:input_type -> forkyard.v1.FetchRequest
+	7,  // 27: forkyard.v1.Host.Pause:input_type -> forkyard.v1.HostBatch
+	7,  // 28: forkyard.v1.Host.Park:input_type -> forkyard.v1.HostBatch
+	7,  // 29: forkyard.v1.Host.Overdue:input_type -> forkyard.v1.HostBatch
+	7,  // 30: forkyard.v1.Host.NoteWait:input_type -> forkyard.v1.HostBatch
+	25, // 31: forkyard.v1.Host.ListRunning:input_type -> forkyard.v1.Empty
+	7,  // 32: forkyard.v1.Host.Destroy:input_type -> forkyard.v1.HostBatch
+	26, // 33: forkyard.v1.Host.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	27, // 34: forkyard.v1.Host.Rollback:input_type -> forkyard.v1.RollbackRequest
+	28, // 35: forkyard.v1.Host.Update:input_type -> forkyard.v1.UpdateRequest
+	29, // 36: forkyard.v1.Host.GetUsage:input_type -> forkyard.v1.Target
+	30, // 37: forkyard.v1.Host.GetLog:input_type -> forkyard.v1.GetRequest
+	30, // 38: forkyard.v1.Host.GetSavedLog:input_type -> forkyard.v1.GetRequest
+	3,  // 39: forkyard.v1.Host.ListPastLogs:input_type -> forkyard.v1.PastLogsRequest
+	4,  // 40: forkyard.v1.Host.Graft:input_type -> forkyard.v1.GraftRequest
+	25, // 41: forkyard.v1.Host.GetLoad:input_type -> forkyard.v1.Empty
+	6,  // 42: forkyard.v1.Host.Evict:input_type -> forkyard.v1.Eviction
+	7,  // 43: forkyard.v1.Host.Drain:input_type -> forkyard.v1.HostBatch
+	31, // 44: forkyard.v1.Host.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	1,  // 45: forkyard.v1.Host.Reserve:output_type -> forkyard.v1.ReserveResponse
+	11, // 46: forkyard.v1.Host.Start:output_type -> forkyard.v1.HostOutcomes
+	11, // 47: forkyard.v1.Host.Resume:output_type -> forkyard.v1.HostOutcomes
+	25, // 48: forkyard.v1.Host.Fetch:output_type -> forkyard.v1.Empty
+	11, // 49: forkyard.v1.Host.Pause:output_type -> forkyard.v1.HostOutcomes
+	11, // 50: forkyard.v1.Host.Park:output_type -> forkyard.v1.HostOutcomes
+	7,  // 51: forkyard.v1.Host.Overdue:output_type -> forkyard.v1.HostBatch
+	25, // 52: forkyard.v1.Host.NoteWait:output_type -> forkyard.v1.Empty
+	7,  // 53: forkyard.v1.Host.ListRunning:output_type -> forkyard.v1.HostBatch
+	11, // 54: forkyard.v1.Host.Destroy:output_type -> forkyard.v1.HostOutcomes
+	32, // 55: forkyard.v1.Host.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	33, // 56: forkyard.v1.Host.Rollback:output_type -> forkyard.v1.GuestResponse
+	33, // 57: forkyard.v1.Host.Update:output_type -> forkyard.v1.GuestResponse
+	34, // 58: forkyard.v1.Host.GetUsage:output_type -> forkyard.v1.Usage
+	35, // 59: forkyard.v1.Host.GetLog:output_type -> forkyard.v1.CommandLog
+	35, // 60: forkyard.v1.Host.GetSavedLog:output_type -> forkyard.v1.CommandLog
+	36, // 61: forkyard.v1.Host.ListPastLogs:output_type -> forkyard.v1.PastLogs
+	25, // 62: forkyard.v1.Host.Graft:output_type -> forkyard.v1.Empty
+	37, // 63: forkyard.v1.Host.GetLoad:output_type -> forkyard.v1.Load
+	25, // 64: forkyard.v1.Host.Evict:output_type -> forkyard.v1.Empty
+	7,  // 65: forkyard.v1.Host.Drain:output_type -> forkyard.v1.HostBatch
+	20, // 66: forkyard.v1.Host.ImportImage:output_type -> forkyard.v1.Image
+	45, // [45:67] is the sub-list for method output_type
+	23, // [23:45] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_host_proto_init() }

@@ -40,6 +40,8 @@ type group struct {
 	reservation string
 	elsewhere   bool // as in terms
 	children    []*ledger.Sandbox
+	// startBy is set in the first group of a fork whose caller has said how long it will queue.
+	startBy time.Time
 }
 
 // source is a snapshot or an image, as a fork sees it.
@@ -124,6 +126,9 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 		groups = append(groups, &group{children: children[at:min(at+groupSize, len(children))]})
 	}
 	from.wish.limits, from.wish.orFilesOnly = spec.GetLimits(), req.OrFilesOnly
+	if req.Queue != nil {
+		groups[0].startBy = deadline
+	}
 	err = g.reserve(ctx, req.Key, groups, from.wish, deadline)
 	timing.QueueUs += lap(&began)
 	repeated, first := false, uint64(0)
@@ -233,22 +238,33 @@ func (g *Gateway) reserveUntil(ctx context.Context, key string, groups []*group,
 		children, _ := g.ledger.Forked(ctx, key) // the next round asks again
 		return len(children) > 0
 	})
-	for _, group := range groups {
+	reserve := func(group *group) error {
 		w := w
 		w.count = len(group.children)
-		all.Go(func() error {
-			return g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) (err error) {
-				// Finding these out costs reads, so only a fork that has to queue does.
-				if on.queue > 0 && forked() {
-					return errForked
-				}
-				on.branch = on.queue > 0 && isBranch()
-				if group.reservation, err = reserveOn(ctx, p, w.count, on); err == nil {
-					group.peer, group.elsewhere = p, on.elsewhere
-				}
-				return err
-			})
+		return g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) (err error) {
+			// Finding these out costs reads, so only a fork that has to queue does.
+			if on.queue > 0 && forked() {
+				return errForked
+			}
+			on.branch = on.queue > 0 && isBranch()
+			if !group.startBy.IsZero() {
+				on.within = max(time.Until(group.startBy), 1)
+			}
+			if group.reservation, err = reserveOn(ctx, p, w.count, on); err == nil {
+				group.peer, group.elsewhere = p, on.elsewhere
+			}
+			return err
 		})
+	}
+	// A group that waits for other starts to end goes first. Otherwise it could wait for the rest of its own fork, which waits for it.
+	if !groups[0].startBy.IsZero() {
+		if err := reserve(groups[0]); err != nil {
+			return err
+		}
+		groups = groups[1:]
+	}
+	for _, group := range groups {
+		all.Go(func() error { return reserve(group) })
 	}
 	return all.Wait()
 }
@@ -272,7 +288,7 @@ func reserveOn(ctx context.Context, p *peer, count int, on terms) (reservation s
 		defer cancel()
 		res, err := p.host.Reserve(call, &api.ReserveRequest{
 			Count: uint32(count), Queue: durationpb.New(on.queue), Waited: durationpb.New(on.waited), Branch: on.branch, MostBusy: on.mostBusy,
-			Incarnation: string(p.id), Elsewhere: on.elsewhere,
+			Incarnation: string(p.id), Elsewhere: on.elsewhere, Within: durationpb.New(on.within),
 		})
 		select {
 		case answered <- answer{res, err}:

@@ -203,6 +203,8 @@ type terms struct {
 	queue time.Duration
 	// waited is how long it has waited already, which gives its place in a host's queue.
 	waited time.Duration
+	// within, unless it is zero, is how long its caller will still wait for it to have started.
+	within time.Duration
 	// branch puts it ahead of new groups there.
 	branch bool
 	// elsewhere says that another host would do, and can reach the store.

@@ -50,7 +50,7 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), h.given.Cores), req.MostBusy); !ok {
 		return &api.ReserveResponse{Busy: busy}, nil
 	}
-	request := policy.Request{Kind: policy.Group, Count: int(req.Count), Waited: req.Waited.AsDuration()}
+	request := policy.Request{Kind: policy.Group, Count: int(req.Count), Waited: req.Waited.AsDuration(), Within: req.Within.AsDuration()}
 	if req.Branch {
 		request.Kind = policy.Branch
 	}

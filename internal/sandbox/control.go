@@ -30,6 +30,9 @@ type Activity struct {
 	LastRan time.Time
 	// Hindered is for how long, in all, it has had work to do and has waited for a core or for the host. It is as late.
 	Hindered time.Duration
+	// Demand is how many cores it wanted when the meter last found a command running, at DemandAt.
+	Demand   float64
+	DemandAt time.Time
 }
 
 // attendedLocked reports whether a call is under way. One that waits for a service is as good as none: an agent inside makes its whole rollout in one.
@@ -42,6 +45,10 @@ func (s *Sandbox) Activity() Activity {
 	a := Activity{Parked: s.run == nil, Waking: s.parking.wakes > 0, InCall: s.attendedLocked(), LastCall: s.idleSince, ResidentSince: s.residentSince}
 	a.LastRan = s.rt.began.Add(time.Duration(s.reading.lastRan.Load()))
 	a.Hindered = time.Duration(s.reading.hindered.Load())
+	if demand := s.reading.demand.Load(); demand != nil {
+		a.Demand = demand.cores
+		a.DemandAt = demand.at
+	}
 	if s.run != nil {
 		a.Priority = s.run.jail.Priority()
 	}

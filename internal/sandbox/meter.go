@@ -32,6 +32,14 @@ type reading struct {
 	lastRan atomic.Int64
 	// hindered is for Activity too.
 	hindered atomic.Int64
+	// demand is for Activity too.
+	demand atomic.Pointer[demand]
+}
+
+// A demand is how many cores a sandbox wanted at a look.
+type demand struct {
+	cores float64
+	at    time.Time
 }
 
 // waiters counts the threads of all sandboxes that wait for each part.
@@ -106,6 +114,9 @@ func (g *reading) measure(status *health.Status, all waiters) {
 	g.hindered.Add(int64(look.Hindered()))
 
 	verdict := stall.Judge(look, conditions)
+	if s.stalls.Charging() {
+		g.demand.Store(&demand{look.Demand(conditions), now})
+	}
 	var waiting []command.Thread
 	if (verdict.Fault || verdict.Late > 0) && r != nil && !look.Restoring && !r.jail.Frozen() { // frozen threads may only seem to wait
 		waiting = g.threads.waiters(r)

@@ -118,9 +118,11 @@ func (g *Governor) explainLocked(why policy.Reason) string {
 	case policy.DescriptorsShort:
 		return fmt.Sprintf("the host has %d sandboxes, and descriptors for %d", len(g.members), last.MaxSandboxes)
 	case policy.CoresBusy:
-		return fmt.Sprintf("the host is full, and other commands have its %d cores", last.Cores)
+		return fmt.Sprintf("the host is busy, and other commands have its %d cores", last.Cores)
+	case policy.StartsBusy:
+		return fmt.Sprintf("the host is busy, and its %d cores cannot start more sandboxes in time", last.Cores)
 	case policy.Backlog:
-		return fmt.Sprintf("the host is full, and its commands wait for over %v", g.settings.MaxWait)
+		return fmt.Sprintf("the host is busy, and its commands wait for over %v", g.settings.MaxWait)
 	default:
 		return fmt.Sprintf("memory is short: %.0f%% of the %d MiB that the host has for sandboxes is in use or promised",
 			100*g.plan.Readings.Pinned, g.plan.Capacity>>20)

@@ -275,7 +275,6 @@ func (l *loop) step() {
 	sample, members := l.sample()
 
 	l.mu.Lock()
-	sample.Runnable = l.busyness.Runnable()
 	plan := l.policy.Step(sample)
 	l.wakeLocked(plan.Granted)
 	stalled := sample.Memory.Stalled > l.last.Memory.Stalled

@@ -208,6 +208,9 @@ func (l *loop) sampleActivity(m *member) {
 	s.Waking = activity.Waking
 	s.InCall = activity.InCall
 	s.Hindered = activity.Hindered
+	s.Commands = m.Stalls().Commands()
+	s.Demand = activity.Demand
+	s.DemandAt = activity.DemandAt.Sub(l.began)
 	s.Queued = m.queued.Load() > 0
 	s.LastCall = activity.LastCall.Sub(l.began)
 	s.Offloaded = m.OffloadedBytes()

@@ -100,6 +100,7 @@ const (
 	ThreadsShort     Reason = "threads"
 	DescriptorsShort Reason = "descriptors"
 	CoresBusy        Reason = "cores"
+	StartsBusy       Reason = "starts"
 	Backlog          Reason = "backlog"
 
 	LongJob  Reason = "long_job"

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -49,6 +48,8 @@ type Request struct {
 	Queues bool
 	// Waited is how long the caller has waited already, here or at other hosts. It keeps its place by that.
 	Waited time.Duration
+	// Within, unless it is zero, is how soon the caller wants its sandboxes started. It would rather be refused than wait longer.
+	Within time.Duration
 }
 
 // A Ticket names a Request from Ask until Finish.
@@ -63,6 +64,10 @@ type request struct {
 	finished                       bool
 	why                            Reason
 	pledge                         pledge
+	// A Command counts as using a core until its sandbox has been measured, or at most until unmeasuredUntil, which is then zero.
+	unmeasuredUntil time.Duration
+	// long says that a Command has run for long enough to be no longer recent.
+	long bool
 }
 
 // A pledge is room that has been granted and does not show in samples yet.
@@ -85,8 +90,9 @@ type queue struct {
 	// granted keeps a request for room until its pledge has lapsed, and a command until it has finished.
 	granted map[Ticket]*request
 	pledged pledge
-	// slots has the commands that count as using a core.
-	slots []*request
+	// slots is what commands have of those, and starting counts the sandboxes that have been granted and do not run yet.
+	slots    slotUse
+	starting int
 	// protected is the memory of the sandboxes whose turn it is, as they are expected to hold it.
 	protected uint64
 	// lastTurn is when a turn was last given.
@@ -121,18 +127,18 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 // Finish ends a request, whether it was granted or has been given up. It returns those that may now go ahead.
 func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
 	q := &p.queue
-	named := func(r *request) bool { return r.ticket == ticket }
 	switch r := q.granted[ticket]; {
 	case r == nil:
-		q.waiting = slices.DeleteFunc(q.waiting, named)
+		q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool { return r.ticket == ticket })
 	case r.Kind == Command:
 		h := p.historyOf(r.Sandbox)
 		h.spent += now - r.askedAt
 		h.commands = max(h.commands-1, 0)
 		h.turn.active = h.turn.active && h.commands > 0
-		q.slots = slices.DeleteFunc(q.slots, named)
+		p.freeSlot(now, r)
 		delete(q.granted, ticket)
-	default:
+	case !r.finished:
+		q.starting -= r.Count
 		r.finished = true
 		r.finishedAt = now
 	}
@@ -168,7 +174,7 @@ func (p *Policy) noteGap(gap time.Duration) {
 	}
 }
 
-// settle lets lapse the pledges that a new sample shows, and the slots of commands that no longer need a core.
+// settle lets lapse the pledges that a new sample shows, and counts turns and slots afresh.
 func (p *Policy) settle() {
 	q, now := &p.queue, p.sample.Now
 	q.pledged = pledge{}
@@ -186,10 +192,7 @@ func (p *Policy) settle() {
 		q.pledged.add(left)
 	}
 	p.settleTurns()
-	q.slots = slices.DeleteFunc(q.slots, func(r *request) bool {
-		h := p.history[r.Sandbox]
-		return h == nil || now-r.grantedAt > p.settings.SlotTime || now-max(r.grantedAt, h.cpu.progressed) > p.settings.SlotIdle
-	})
+	p.settleSlots()
 }
 
 // grant lets waiting requests go ahead, in order. Nobody passes one that waits for something that both need.
@@ -198,7 +201,6 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	if p.memory.capacity == 0 {
 		return nil
 	}
-	slots := p.slotLimit()
 	// These are the reasons of the first that wait for a turn, and for room to start.
 	var turns, starts Reason
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
@@ -207,7 +209,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 		}
 		var why Reason
 		switch {
-		case r.Kind == Command && len(q.slots) >= slots:
+		case r.Kind == Command && !p.slotIsFree():
 			why = CoresBusy
 		case r.Kind == Command || r.Kind == Wake:
 			why = p.judgeTurn(now, r, turns)
@@ -222,6 +224,9 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 			}
 			if p.couldEverFit(r) {
 				starts = why
+			}
+			if why == NoReason && !p.startsInTime(now, r) { // others may have longer to wait, so they can pass
+				why = StartsBusy
 			}
 		}
 		if why != NoReason {
@@ -239,7 +244,7 @@ func (p *Policy) admit(now time.Duration, r *request) {
 	q := &p.queue
 	r.grantedAt = now
 	if r.Kind == Command {
-		q.slots = append(q.slots, r)
+		p.takeSlot(r)
 		p.historyOf(r.Sandbox).commands++
 	}
 	if r.Kind == Command || r.Kind == Wake {
@@ -250,24 +255,8 @@ func (p *Policy) admit(now time.Duration, r *request) {
 		r.pledge.workingSet = uint64(r.Count) * p.memory.perSandbox
 	}
 	q.granted[r.ticket] = r
+	q.starting += r.Count
 	q.pledged.add(r.pledge)
-}
-
-// slotLimit is how many commands may use a core at once.
-//
-// On a full host commands miss pages, and when they outnumber the cores each miss waits for a core several times over.
-// So each takes longer, so more run together, and none is idle enough to be offloaded (journal/seats.md).
-func (p *Policy) slotLimit() int {
-	slots := int(float64(max(4, p.sample.Cores)) * p.settings.SlotsPerCore)
-	queued := slices.ContainsFunc(p.queue.waiting, func(r *request) bool { return r.why == CoresBusy })
-	switch {
-	case !p.usedLately(Low):
-	case p.sample.Runnable > 1:
-		return slots
-	case queued || p.usedLately(Emergency):
-		return 2 * slots
-	}
-	return math.MaxInt
 }
 
 // judgeHost judges a request that brings sandboxes, by everything but memory.

@@ -15,7 +15,6 @@ func TestAHostThatIsFarBehindRefusesGroups(t *testing.T) {
 	}{"control": {4, true}, "overloaded": {400, false}} {
 		t.Run(name, func(t *testing.T) {
 			p, host := New(Defaults()), idleHost(10000*mib)
-			host.Runnable = 1.5
 			host.Memory.Used, host.Memory.Services = 7400*mib, 500*mib
 			type call struct {
 				ticket         Ticket
@@ -37,7 +36,7 @@ func TestAHostThatIsFarBehindRefusesGroups(t *testing.T) {
 				for i, call := range calls {
 					s := Sandbox{ID: ID(i + 1), Queued: true, Private: 2 * mib, Offloaded: 100 * mib}
 					if call.granted != 0 {
-						s = Sandbox{ID: s.ID, InCall: true, Private: 102 * mib, Offloadable: 100 * mib, CPU: host.Now / 100}
+						s = Sandbox{ID: s.ID, InCall: true, Private: 102 * mib, Offloadable: 100 * mib, CPU: host.Now / 100, Commands: 1, Demand: 1, DemandAt: host.Now}
 					}
 					host.Sandboxes = append(host.Sandboxes, s)
 					host.Memory.Private += s.Private

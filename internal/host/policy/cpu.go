@@ -14,8 +14,6 @@ type cpuHistory struct {
 	recent   time.Duration
 	refusals uint64
 	refused  float64
-	// progressed is when it was last seen to use CPU, or to be waking.
-	progressed time.Duration
 }
 
 func (st *step) prioritise(elapsed time.Duration) {
@@ -23,9 +21,6 @@ func (st *step) prioritise(elapsed time.Duration) {
 	for i := range st.sample.Sandboxes {
 		s := &st.sample.Sandboxes[i]
 		h := &st.history[s.ID].cpu
-		if s.CPU > h.total || s.Waking {
-			h.progressed = st.sample.Now
-		}
 		burst := st.settings.CPUBurst * time.Duration(cmp.Or(s.Weight, 100)) / 100
 		// No more than two bursts count, so that even a long build is forgotten in about one CPUWindow.
 		h.recent = min(time.Duration(kept*float64(h.recent))+max(s.CPU-h.total, 0), 2*burst)
@@ -98,6 +93,3 @@ func (b *Busyness) Admit(work float64) { b.admitted += work }
 func (b *Busyness) Level() float64 {
 	return (1+1.5*b.now+3*b.recent)*(1+coldCost*(1-b.warm)) + b.admitted
 }
-
-// Runnable returns the value for Sample.Runnable.
-func (b *Busyness) Runnable() float64 { return b.now * fullQueue }

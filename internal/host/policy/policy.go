@@ -12,12 +12,12 @@
 //	pinned       the sandboxes' private memory, which only offloading or parking frees, of the capacity for that
 //
 //	           used                        working set                pinned
-//	Low        drop second copies;         offload idle sandboxes     park idle sandboxes
-//	           limit commands to cores                                reclaim file names
+//	Low        drop second copies          offload idle sandboxes     park idle sandboxes
+//	                                                                  reclaim file names
 //	High       drop unattached files       drop cached file names     refuse forks; move to storage if the disk is spent
 //	Critical   drop files, idle families   park the long idle;        park busy sandboxes; commands and wakes take turns
 //	                                       refuse new groups
-//	Emergency  limit commands even while cores are idle; offloaded pages wait to come back
+//	Emergency  offloaded pages wait to come back
 //
 // Invariants:
 //   - A sandbox has at most one slow action under way, and what that will free is not asked for a second time.
@@ -56,6 +56,7 @@ type history struct {
 	smallest *size
 	heldAt   time.Duration
 	cpu      cpuHistory
+	slots    slotHistory
 	// private is as last sampled, and evictedBytes what that was when it was last parked for memory.
 	private, evictedBytes uint64
 	turn                  turn

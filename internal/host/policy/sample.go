@@ -18,8 +18,6 @@ type Sample struct {
 	DiskUsed, StoreUsed uint64
 
 	Cores int
-	// Runnable is the threads that want to run, for each core, averaged over a moment.
-	Runnable float64
 	// Threads are the sandboxes'.
 	Threads, MaxThreads uint64
 	// MaxSandboxes is how many the host has descriptors for.
@@ -94,6 +92,10 @@ type Sandbox struct {
 	RefusedForks uint64
 	// Hindered is for how long, in all, it has had work to do and has waited for a core or for the host.
 	Hindered time.Duration
+	// Commands counts those that are running. Demand is how many cores it wanted when it was last measured with one, at DemandAt.
+	Commands int
+	Demand   float64
+	DemandAt time.Duration
 	// ManyThreads says that it has over half of the threads that it may have.
 	ManyThreads bool
 	// Weight is its share of the CPU. The usual one is 100.

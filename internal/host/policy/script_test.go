@@ -63,7 +63,7 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 			"limit": &m.Limit, "ceiling": &m.Ceiling, "used": &m.Used, "services": &m.Services, "shared": &m.SharedInUse,
 			"names": &m.Names, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
 			"disk-used": &s.host.DiskUsed, "store-used": &s.host.StoreUsed,
-			"runnable": &s.host.Runnable, "max-sandboxes": &s.host.MaxSandboxes,
+			"max-sandboxes": &s.host.MaxSandboxes,
 		})
 	case "sandbox":
 		if d.Input == "" {
@@ -149,6 +149,7 @@ func (s *script) sandbox(t *testing.T, args []datadriven.CmdArg) {
 		"private": &b.Private, "written": &b.Offloadable, "cached": &b.Cached, "files": &b.Files, "local": &b.Local,
 		"in-call": &b.InCall, "parked": &b.Parked, "sparse": &b.WantsCompaction, "idle": &idle,
 		"cpu": &b.CPU, "weight": &weight, "refused-forks": &refused, "many-threads": &b.ManyThreads,
+		"commands": &b.Commands, "demand": &b.Demand,
 	})
 	b.LastCall, b.RefusedForks, b.Weight = s.host.Now-idle, uint64(refused), uint32(weight)
 	if parked && !b.Parked {
@@ -163,6 +164,9 @@ func (s *script) step(after time.Duration) {
 	for i := range sample.Sandboxes {
 		b := &sample.Sandboxes[i]
 		sample.Memory.Private += b.Private
+		if b.Commands > 0 {
+			b.DemandAt = sample.Now
+		}
 		b.Queued = slices.ContainsFunc(s.asked, func(r *askedRequest) bool { return r.waiting && r.sandbox == b.ID })
 	}
 	m := &sample.Memory
@@ -240,7 +244,7 @@ func (s *script) ask(t *testing.T, args []datadriven.CmdArg) {
 	r := &askedRequest{waiting: true}
 	scan(t, args, map[string]any{
 		"name": &r.name, "kind": &request.Kind, "id": &id, "count": &request.Count, "bytes": &request.Bytes, "waited": &request.Waited,
-		"displaced": &request.Displaced, "files": &request.Files, "queues": &request.Queues,
+		"displaced": &request.Displaced, "files": &request.Files, "queues": &request.Queues, "within": &request.Within,
 	})
 	request.Sandbox, r.sandbox = ID(id), ID(id)
 	var granted []Ticket

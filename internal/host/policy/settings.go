@@ -70,10 +70,12 @@ type Settings struct {
 	// LongestHold is after how long a smaller one is moved all the same, if a call waits for it.
 	LongestHold time.Duration
 
-	// A full host runs SlotsPerCore commands for each core, as they spend some of their time waiting for pages.
+	// A host runs SlotsPerCore commands for each core, as they spend some of their time waiting for pages.
 	SlotsPerCore float64
-	// A command has its slot for SlotTime at most, or until it has used no CPU for SlotIdle.
+	// A command is long-running after SlotTime, or later if many are. Until it is measured it fills a slot, for SlotIdle at most.
 	SlotTime, SlotIdle time.Duration
+	// Starting a sandbox on a busy host is taken to cost a core StartTime. A fork may overrun its caller's time by StartSlack.
+	StartTime, StartSlack time.Duration
 	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
 	// sandbox's commands have taken so far, up to MaxHeadStart.
 	MaxHeadStart time.Duration
@@ -123,6 +125,8 @@ func Defaults() Settings {
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,
 		SlotsPerCore: 1.5,
+		StartTime:    100 * time.Millisecond,
+		StartSlack:   500 * time.Millisecond,
 		MaxHeadStart: 6 * time.Second,
 
 		CPUBurst:  4 * time.Second,

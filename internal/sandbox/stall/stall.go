@@ -373,10 +373,13 @@ func (a *Account) Behind() string {
 }
 
 // Charging reports whether the sandbox has a running command.
-func (m *Meter) Charging() bool {
+func (m *Meter) Charging() bool { return m.Commands() > 0 }
+
+// Commands counts the sandbox's running commands.
+func (m *Meter) Commands() int {
 	m.tracker.lock()
 	defer m.tracker.mu.Unlock()
-	return len(m.accounts) > 1
+	return max(len(m.accounts)-1, 0)
 }
 
 func (m *Meter) inForceLocked(more ...*hold) hold {

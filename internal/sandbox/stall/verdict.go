@@ -75,6 +75,16 @@ func (l Look) Hindered() time.Duration {
 	return min(still, l.Delayed)
 }
 
+// Demand estimates how many cores the sandbox wants. A thread that waits for its host counts as half, as the host's own
+// processes work for it meanwhile. One that waits for the store, or for a part that does not answer, counts as nothing.
+func (l Look) Demand(c Conditions) float64 {
+	wanted := max(float64(l.Threads[Runnable]), float64(l.Used+l.Delayed)/float64(max(l.Elapsed, 1)))
+	if c.Outage.Reason != "" || c.Store.Busy && l.Loading() > 0 {
+		return wanted
+	}
+	return wanted + float64(l.Waiting())/2
+}
+
 // An Outage is a part of the host, or the store, that does not answer. No sandbox can bring one about. The zero value is none.
 type Outage struct {
 	Since  time.Time

@@ -1,0 +1,117 @@
+package policy
+
+import (
+	"slices"
+	"time"
+)
+
+// A host that starts every command at once runs them all slowly, and their own timers then fire. A command that waits
+// to start has no timer yet. So the host has a few slots for each core, and commands queue for them (journal/seats.md).
+//
+// A command fills a slot only as far as it wants a core. One that sleeps, serves or waits for another fills none.
+// One that computes for long keeps its slot, or long commands would pile up. But it may never end, so a third of the
+// slots are always open to new commands.
+
+// A slotUse counts slots, by whether their commands are recent or long-running.
+type slotUse struct{ recent, long float64 }
+
+// slotHistory is what one sandbox has of the slots.
+type slotHistory struct {
+	// holders are its commands whose callers are waiting for them.
+	holders []*request
+	// running and demand are as last sampled, but running leaves out the commands that have finished since.
+	running int
+	demand  float64
+	// detachedUntil is for how long its other commands count, which were left to run in the background.
+	detachedUntil time.Duration
+	use           slotUse
+}
+
+// slots is how many the host has. A small host has more than its share, since a command counts in full until it has been
+// measured, and may be waiting for the store meanwhile.
+func (p *Policy) slots() float64 { return float64(max(4, p.sample.Cores)) * p.settings.SlotsPerCore }
+
+func (p *Policy) slotIsFree() bool {
+	use, slots := p.queue.slots, p.slots()
+	return use.recent+use.long+1 <= slots || use.recent+1 <= slots/3
+}
+
+// takeSlot is for a command that has been granted.
+func (p *Policy) takeSlot(r *request) {
+	h := &p.historyOf(r.Sandbox).slots
+	h.holders = append(h.holders, r)
+	h.detachedUntil = r.grantedAt + p.settings.SlotTime
+	r.unmeasuredUntil = r.grantedAt + p.settings.SlotIdle
+	p.countSlots(r.grantedAt, h)
+}
+
+// freeSlot is for a command that has ended, or whose caller has left it running.
+func (p *Policy) freeSlot(now time.Duration, r *request) {
+	h := &p.historyOf(r.Sandbox).slots
+	h.holders = slices.DeleteFunc(h.holders, func(other *request) bool { return other == r })
+	h.running = max(h.running-1, 0)
+	p.countSlots(now, h)
+}
+
+// countSlots brings one sandbox's part of the total up to date. Its demand is put down to its recent commands first.
+func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
+	var unmeasured, measured slotUse
+	for _, r := range h.holders {
+		kind := &measured
+		if r.unmeasuredUntil != 0 {
+			kind = &unmeasured
+		}
+		if r.long {
+			kind.long++
+		} else {
+			kind.recent++
+		}
+	}
+	if now < h.detachedUntil {
+		measured.recent += float64(max(h.running-len(h.holders), 0))
+	}
+	measured.recent = min(measured.recent, h.demand)
+	measured.long = min(measured.long, h.demand-measured.recent)
+
+	use := slotUse{unmeasured.recent + measured.recent, unmeasured.long + measured.long}
+	p.queue.slots.recent += use.recent - h.use.recent
+	p.queue.slots.long += use.long - h.use.long
+	h.use = use
+}
+
+// settleSlots counts the slots afresh for a new sample.
+func (p *Policy) settleSlots() {
+	now := p.sample.Now
+	// Each command that turns out to be long lets another start. That must slow down until as many end as start.
+	excess := max(p.queue.slots.long/p.slots(), 1)
+	longAfter := time.Duration(excess * excess * float64(p.settings.SlotTime))
+
+	p.queue.slots = slotUse{}
+	for i := range p.sample.Sandboxes {
+		s := &p.sample.Sandboxes[i]
+		h := &p.history[s.ID].slots
+		for _, r := range h.holders {
+			r.long = r.long || now-r.grantedAt > longAfter
+			switch {
+			case r.unmeasuredUntil == 0:
+			case s.Waking:
+				r.unmeasuredUntil = now + p.settings.SlotIdle
+			case s.DemandAt > r.grantedAt || now > r.unmeasuredUntil:
+				r.unmeasuredUntil = 0
+			}
+		}
+		h.running = s.Commands
+		h.demand = s.Demand
+		h.use = slotUse{}
+		p.countSlots(now, h)
+	}
+}
+
+// startsInTime reports whether the sandboxes that are being started leave time for those of r, if its caller has set one.
+func (p *Policy) startsInTime(now time.Duration, r *request) bool {
+	if r.Within == 0 {
+		return true
+	}
+	backlog := time.Duration(p.queue.starting) * p.settings.StartTime / time.Duration(max(p.sample.Cores, 1))
+	return backlog <= max(r.askedAt+r.Within-now, 0)+p.settings.StartSlack
+}
