@@ -80,9 +80,7 @@ print(began, time.time_ns())'`
 	}
 
 	t.Run("ForksWithTimeOrNoLimitAllStart", func(t *testing.T) {
-		// Commands that have queued for seconds keep new groups out for a moment longer.
-		must(snap.Fork(t.Context(), 1, client.Options{Queue: time.Minute}))(t)
-		for _, queue := range []time.Duration{time.Minute, 0} {
+		for _, queue := range []time.Duration{0, time.Minute} {
 			if refused := forkAtOnce(t, queue); refused != 0 {
 				t.Errorf("with a queue of %v, %d forks were refused", queue, refused)
 			}

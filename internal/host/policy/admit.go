@@ -101,6 +101,8 @@ type queue struct {
 	overloadedUntil time.Duration
 	// behindUntil is a Window after a command or a wake had last waited for MaxWait.
 	behindUntil time.Duration
+	// callsWait says that grant has left a command or a wake waiting.
+	callsWait bool
 	// longIdle estimates Settings.LongIdleQuantile of the gaps between commands.
 	longIdle time.Duration
 }
@@ -203,6 +205,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	}
 	// These are the reasons of the first that wait for a turn, and for room to start.
 	var turns, starts Reason
+	q.callsWait = false
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
 		if (r.Kind == Command || r.Kind == Wake) && now-r.askedAt > p.settings.MaxWait {
 			q.behindUntil = now + p.settings.Window
@@ -231,6 +234,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 		}
 		if why != NoReason {
 			r.why = why
+			q.callsWait = q.callsWait || r.Kind == Command || r.Kind == Wake
 			return false
 		}
 		p.admit(now, r)
@@ -292,13 +296,19 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 		why = WorkingSet
 	case p.stalled():
 		why = MemoryStall
-	case now < p.queue.behindUntil: // no reading shows the memory that the calls in the queue will want back
+	case p.behind(now):
 		why = Backlog
 	}
 	if why != NoReason {
 		p.queue.overloadedUntil = now + p.settings.Window
 	}
 	return why
+}
+
+// behind reports whether commands have lately queued for too long. On a host with memory to spare, that is over once none waits.
+// On a full one it is not, since no reading shows the memory that their sandboxes will want back.
+func (p *Policy) behind(now time.Duration) bool {
+	return now < p.queue.behindUntil && (p.usedLately(Low) || p.queue.callsWait)
 }
 
 // couldEverFit is false for a request that an empty host would refuse. Nobody need wait behind that.
