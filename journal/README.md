@@ -96,6 +96,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [A full host](full-host.md) (its rules are replaced by [one policy](policy.md))
 - [Cold files](cold-files.md)
 - [Who runs first on a full host, and when it says no](seats.md) (saying no is replaced by [one policy](policy.md))
+- [Admitting commands and starts by cores](admission-by-cores.md)
 - [Gathering scattered pages, and a quicker codec](gathered-chunks.md)
 - [Placement and routing with many gateways](placement.md)
 - [Pausing and resuming 330,000 sandboxes](preemption.md)

@@ -6,7 +6,7 @@ import (
 )
 
 // A host that starts every command at once runs them all slowly, and their own timers then fire. A command that waits
-// to start has no timer yet. So the host has a few slots for each core, and commands queue for them (journal/seats.md).
+// to start has no timer yet. So the host has a few slots for each core, and commands queue for them (journal/admission-by-cores.md).
 //
 // A command fills a slot only as far as it wants a core. One that sleeps, serves or waits for another fills none.
 // One that computes for long keeps its slot, or long commands would pile up. But it may never end, so a third of the

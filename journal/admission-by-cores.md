@@ -1,0 +1,45 @@
+# Admitting commands and starts by cores
+
+## Problem
+A host that was short only of cores started every command at once. At ten times its capacity, 856 of 1,000 commands with 0.08 s of work ended with 124 under
+`timeout 10`, and none raised an error. Forks with `queue=5` waited for up to 47 s, and none was refused.
+
+The host had [slots for commands](seats.md), but used them only once memory was 60% full, and only while the machine's run queue was long.
+
+## Options for commands
+1. **Use the old slots whatever the memory.** That is one line. A steady overload was then answered rightly, but a burst of 150 commands on two cores still gave 116 wrong results.
+   The limit was infinite until a sample had shown a long run queue, and the whole burst started before that. The run queue is also the whole machine's, so a host that is confined to a few cores never saw one.
+2. **A fixed limit, with the old rule for giving up a slot** (3 s, or 0.4 s with no CPU at all). Not built. A command that polls never goes 0.4 s without CPU, so it would block others for 3 s.
+   And a command that computes for over 3 s lets another start, so long commands pile up without limit.
+3. **One slot for each sandbox.** Not built. It keeps two commands that wait for each other from blocking, but a burst in one sandbox passes it.
+4. **Count what each sandbox wants** (kept). The meter of lost time already looks at the threads of every sandbox that has a command, every 50 ms, so nothing more is read from the kernel.
+   A sandbox fills as many slots as it wants cores, up to its number of commands. A new command fills one until it has been measured, which stops a burst.
+
+Option 4 removed the policy's use of the run queue, the doubled limit and the dependence on memory. The doubling let a full host run more commands while they waited for pages.
+A thread that waits for the host now counts as half, which comes to the same. A wait for the store counts as nothing, so cold sandboxes do not block warm ones.
+
+## Commands that never end
+If a command kept its slot for as long as it computed, six endless loops would stop a small host. A command cannot be known to be long before it starts, so whatever lets a quick one
+past the loops also lets the next loop in. We keep a third of the slots for recent commands, and a command stops being recent after 3 s times the square of the overload by long ones.
+
+The exponent was chosen on paper. With commands of length L, the pile stops growing when as many end as start. For 32 cores and L = 60 s, that is at 15 commands a core with a linear rule, and at 4.7 with the square.
+The cost is that 32 endless loops on two cores take about seven minutes to start, if their callers wait for them. A command that is left to run in the background counts for only 3 s, since servers and deliberate load are started that way.
+So long commands that are all started in the background can still pile up. Their results report the time that they lost.
+
+## Starts
+A fork that names a `queue` is admitted only if the sandboxes that are already being started, at 100 ms of a core each, would leave it time. That figure is three to four times a start's cost on an idle host,
+as the children's first commands share the cores. A fork with no `queue` is never refused for other starts: programs that fork many groups at once would have begun to fail, with nothing gained.
+
+Only a fork's first group is judged so, and it is reserved before the others. Otherwise it could wait for the rest of its own fork, which starts only when all have room.
+
+## Figures
+One host on two cores of a busy machine. Each cell is one run, so trust the counts and not the seconds.
+
+
+## Wrong guesses
+- That the refusal of new groups after a backlog could stay as it was. It lasted for 5 s after the queue had emptied, so a program that ran a burst and then forked was refused by an idle host. It now ends with the queue, unless memory is short.
+- That the first end-to-end test showed anything. It used a function that runs eight calls at a time, so the bursts were no bursts, and the barrier of 24 commands hung.
+
+## Left
+- New groups are refused only once a command has waited for 4 s. So all that arrives in the first 4 s of an overload is admitted, and those groups then wait for over a minute.
+- A command that sleeps first and computes later passes the limit.
