@@ -307,6 +307,14 @@ linters:
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/ledger
             - github.com/forkyard/forkyard/internal/janitor
+        backup:
+          files: ["**/internal/backup/**", "!$test"]
+          list-mode: lax
+          deny: *upwards
+          allow:
+            - github.com/forkyard/forkyard/internal/store
+            - github.com/forkyard/forkyard/internal/ledger
+            - github.com/forkyard/forkyard/internal/janitor
         gateway:
           files: ["**/internal/gateway/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

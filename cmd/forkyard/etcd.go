@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -49,7 +50,18 @@ func (f *etcdFlags) load() error {
 		return errors.New("give both --etcd-user and --etcd-password-file, or neither")
 	case (f.cert == "") != (f.key == ""):
 		return errors.New("give both --etcd-cert and --etcd-key, or neither")
-	case f.ca == "" && f.cert == "":
+	}
+	for _, file := range []*string{&f.ca, &f.cert, &f.key, &f.login.PasswordFile} {
+		if *file == "" {
+			continue
+		}
+		absolute, err := filepath.Abs(*file) // `up` hands these on to a backup, which runs in another directory
+		if err != nil {
+			return err
+		}
+		*file = absolute
+	}
+	if f.ca == "" && f.cert == "" {
 		return nil
 	}
 	f.tls = &tls.Config{MinVersion: tls.VersionTLS12}

@@ -24,7 +24,7 @@ func main() {
 		SilenceUsage:  true,
 	}
 	cli.AddCommands(root)
-	cli.AddGroup(root, "Running a cluster", upCommand(), doctorCommand(), keygenCommand(), gatewayCommand(), hostCommand(), janitorCommand())
+	cli.AddGroup(root, "Running a cluster", upCommand(), doctorCommand(), keygenCommand(), backupCommand(), gatewayCommand(), hostCommand(), janitorCommand())
 	root.AddCommand(bench.Command(), versionCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
@@ -46,12 +45,13 @@ storage; start again with the same DIR to have them back.`,
 			}
 			threads := machineThreads() * 7 / 8 / uint64(min(config.Hosts, 2)) // hosts are seldom all full
 			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10), "--wedged-after", wedgedAfter.String()}
-			config.HostFlags = slices.Concat(config.HostFlags, egress.args(), etcd.args())
+			config.HostFlags = append(config.HostFlags, egress.args()...)
 			if cache != 0 {
 				config.HostFlags = append(config.HostFlags, "--cache", cache.String())
 			}
-			config.GatewayFlags = append(rules.args(), etcd.args()...)
-			config.JanitorFlags = append(etcd.args(), "--capacity", capacity.String())
+			config.EtcdFlags = etcd.args()
+			config.GatewayFlags = rules.args()
+			config.JanitorFlags = []string{"--capacity", capacity.String()}
 			ctx, stop := outliveTerminal(cmd.Context())
 			defer stop()
 			return local.Up(ctx, config, cmd.OutOrStdout())

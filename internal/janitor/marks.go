@@ -14,6 +14,7 @@ var (
 	errRestored = api.Errorf(api.Corrupt,
 		"etcd was restored from a backup, so nothing is collected until `forkyard fsck` finds nothing missing")
 	errHeld       = api.Errorf(api.Invalid, "collection is on hold until `forkyard gc --release`")
+	errBackingUp  = api.Errorf(api.Invalid, "collection is locked until `forkyard backup` ends")
 	errWrongStore = api.Errorf(api.Corrupt,
 		"this is not the store that the cluster last used, so nothing is collected; correct it, or run `forkyard fsck` to accept a whole copy")
 )
@@ -93,6 +94,9 @@ func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
 	case now.Held:
 		return 0, errHeld
 	}
+	if err := j.checkNoBackup(ctx); err != nil {
+		return 0, err
+	}
 	return raised.Rev, err
 }
 
@@ -116,6 +120,9 @@ func (j *Janitor) checkWritable(ctx context.Context) error {
 	} else if err == nil && m.Stored == 0 {
 		_, err = j.raiseMark(ctx, m)
 	}
+	if err == nil {
+		err = j.checkNoBackup(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -133,4 +140,12 @@ func (j *Janitor) objectToClaim(ctx context.Context) error {
 		slog.Warn("janitor: a restored backup of etcd has claimed this cluster's store; give it a copy", "err", err)
 	}
 	return nil // the probes report an outage
+}
+
+func (j *Janitor) checkNoBackup(ctx context.Context) error {
+	running, err := j.ledger.BackupIsRunning(ctx)
+	if running {
+		return errBackingUp
+	}
+	return err
 }

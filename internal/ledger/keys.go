@@ -54,6 +54,10 @@ const (
 	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
 	runPrefix  = "fy/run/"  // + the hash of a name: its lease
 
+	// BackupPrefix starts the key of each running backup's collection lock. Package backup puts it with a lease of etcd's,
+	// so that it ends with that process.
+	BackupPrefix = "fy/backup/"
+
 	clusterKey     = "fy/cluster"
 	levelKey       = "fy/level"  // absent at level 1
 	rosterKey      = "fy/roster" // put whenever a member record may have changed

@@ -2,6 +2,9 @@ package ledger
 
 import (
 	"context"
+	"slices"
+
+	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
 // HoldCollection stops collection and compaction, or lets them go on. From a hold on, no pack is deleted that a record holds then
@@ -16,4 +19,15 @@ func (l *Ledger) HoldCollection(ctx context.Context, hold bool, once string) err
 	}
 	_, err := l.apply(ctx, ch)
 	return err
+}
+
+// BackupIsRunning reports whether a backup has locked collection, which works as a hold does.
+// A lock from before the last restore came back with etcd's snapshot, and does not count.
+func (l *Ledger) BackupIsRunning(ctx context.Context) (bool, error) {
+	res, err := l.read(ctx, kv.Get(eraKey), kv.Prefix(BackupPrefix).Keys())
+	if err != nil {
+		return false, err
+	}
+	restored := res.Replies[0].One().Rev
+	return slices.ContainsFunc(res.Replies[1].Pairs, func(lock kv.Pair) bool { return lock.Rev > restored }), nil
 }

@@ -14,9 +14,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
+
+	"al.essio.dev/pkg/shellescape"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
@@ -41,6 +42,8 @@ type Config struct {
 	Monitor bool
 	// NewCluster lets the janitor found a cluster beside another in the store, as a new Dir does.
 	NewCluster bool
+	// EtcdFlags, such as --etcd-ca, are given to every role.
+	EtcdFlags []string
 	// These are added to the roles' own flags.
 	GatewayFlags, HostFlags, JanitorFlags []string
 }
@@ -178,7 +181,15 @@ func run(ctx context.Context, config Config, out io.Writer, use func(context.Con
 	defer port.Close()
 	config.Listen = port.address
 
-	services, hosts := roles(config, dir, keyDir, orphan)
+	access, err := config.access(keyDir)
+	if err != nil {
+		return err
+	}
+	if err := access.write(dir); err != nil {
+		return err
+	}
+	defer os.Remove(filepath.Join(dir, accessFile))
+	services, hosts := roles(config, dir, access, orphan)
 	// Until the cluster is up, a role that dies will not do better the next time.
 	starting, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -224,14 +235,14 @@ func claim(dir string) (*os.File, error) {
 	return lock, os.Remove(env)
 }
 
-func roles(config Config, dir, keyDir string, orphan syscall.Signal) (services, hosts []*role) {
+func roles(config Config, dir string, access Access, orphan syscall.Signal) (services, hosts []*role) {
 	// The store's URL may hold a secret, which an argument would show to everybody.
-	env := []string{"FORKYARD_STORE=" + config.Store}
+	env := []string{"FORKYARD_STORE=" + access.Store}
 	newRole := func(name string, args ...string) *role {
 		if config.Monitor {
 			args = append(args, "--monitor", "127.0.0.1:0")
 		}
-		return &role{name: name, env: env, orphan: syscall.SIGTERM, args: append(args, "--keys", keyDir, "--etcd", strings.Join(config.Etcd, ","))}
+		return &role{name: name, env: env, orphan: syscall.SIGTERM, args: append(args, access.Flags...)}
 	}
 	janitor := newRole("janitor", append([]string{"janitor", "--name", "janitor", "--listen", "127.0.0.1:0"}, config.JanitorFlags...)...)
 	janitor.founds = true
@@ -321,6 +332,7 @@ export E2B_SANDBOX_URL=%[1]s
 export E2B_API_KEY=%[2]s
 export FORKYARD_DOCKER_HOST=%[3]s
 `, c.url, c.key, api.DockerHost(c.url, c.key))
+	text += "export " + DirVariable + "=" + shellescape.Quote(c.dir) + "\n"
 	if c.exposed {
 		text += "export FORKYARD_PLAIN_HTTP=1\n"
 	}

@@ -26,13 +26,17 @@ func (s *site) backUpEtcd() string {
 
 // restoreEtcd ends every role, does `etcdutl snapshot restore`, and starts etcd and a gateway.
 func (s *site) restoreEtcd(file string) {
-	const peer = "http://localhost:2380" // nothing listens there
 	s.shutDown()
-	check(s.t, os.RemoveAll(s.path("etcd")))
-	check(s.t, snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
-		SnapshotPath: file, OutputDataDir: s.path("etcd"), Name: "default", PeerURLs: []string{peer}, InitialCluster: "default=" + peer, InitialClusterToken: "etcd-cluster",
-	}))
+	restoreEtcdInto(s.t, s.path("etcd"), file)
 	s.boot()
+}
+
+func restoreEtcdInto(t *testing.T, dir, file string) {
+	const peer = "http://localhost:2380" // nothing listens there
+	check(t, os.RemoveAll(dir))
+	check(t, snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
+		SnapshotPath: file, OutputDataDir: dir, Name: "default", PeerURLs: []string{peer}, InitialCluster: "default=" + peer, InitialClusterToken: "etcd-cluster",
+	}))
 }
 
 // OP-10. It follows docs/failures.md, for etcd alone and for etcd with the store.

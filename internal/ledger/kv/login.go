@@ -25,6 +25,12 @@ var ErrDenied = errors.New("etcd denies it")
 // A Login is an etcd user's. The file is read whenever etcd asks for the password, so that can be changed while a role runs.
 type Login struct{ User, PasswordFile string }
 
+// Password reads the file, and leaves out the end of its line.
+func (l Login) Password() (string, error) {
+	text, err := os.ReadFile(l.PasswordFile)
+	return strings.TrimRight(string(text), "\r\n"), err
+}
+
 // loginRest follows a refused password, as checking one costs etcd a tenth of a second.
 const loginRest = time.Second
 
@@ -127,11 +133,11 @@ func (s *session) logIn(ctx context.Context, conn *grpc.ClientConn) {
 	ctx, cancel := context.WithTimeout(ctx, loginTimeout)
 	defer cancel()
 	var res *pb.AuthenticateResponse
-	password, err := os.ReadFile(s.PasswordFile)
+	password, err := s.Password()
 	if err != nil {
 		err = fmt.Errorf("%w, for want of a password: %w", ErrDenied, err)
 	} else {
-		res, err = pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: s.User, Password: strings.TrimRight(string(password), "\r\n")})
+		res, err = pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: s.User, Password: password})
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
