@@ -2337,8 +2337,11 @@ func (x *Renewal) GetOthersEnd() *timestamppb.Timestamp {
 }
 
 type DeclareRestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Declare it although hosts are running sandboxes, which lose what they have not saved. Off, as a repeated command would end them all.
+	// Turn it on if those hosts have run since before the restore. See journal/backup.md.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2378,6 +2381,13 @@ func (x *DeclareRestoreRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *DeclareRestoreRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type AbandonForkRequest struct {
@@ -7906,9 +7916,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12=\n" +
 	"\fothers_lapse\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vothersLapse\x129\n" +
 	"\n" +
-	"others_end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tothersEnd\")\n" +
+	"others_end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tothersEnd\"?\n" +
 	"\x15DeclareRestoreRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"&\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"&\n" +
 	"\x12AbandonForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"o\n" +
 	"\fForkResponse\x122\n" +

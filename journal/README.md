@@ -80,6 +80,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [A host's three processes, and what a crash of one costs](host-processes.md)
 - [The path of a fork, and of a call](fork-path.md)
 - [Collection and compaction](collection-and-compaction.md)
+- [A backup that checks itself](backup.md)
 - [The soak, and what a second review found](runs/soak-and-review.md)
 - [What flaky tests were hiding](flaky-tests.md)
 - [Riding out etcd](riding-out-etcd.md); [files after a crash](salvage-after-a-crash.md); [a pause with a deadline](pause-with-a-deadline.md); [a gateway that hangs](hung-gateway.md)

@@ -117,9 +117,14 @@ func fsckCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&req.Quick, "quick", false, "check trees and that packs exist, without reading data")
 	cmd.Flags().BoolVar(&req.TakeOver, "take-over", false, "after a restore, start to use the store; give this only if the cluster that was backed up is gone for good, or has another store")
 	restored := cmd.Flags().Bool("restored", false, "first declare that etcd and the store were both restored from a backup; every sandbox is then lost until it is resumed")
+	// Off by default: DeclareRestoreRequest.force in api/yard.proto says why.
+	force := cmd.Flags().Bool("force", false, "with --restored: declare it although hosts are running sandboxes, which lose what they have not saved")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
+		if *force && !*restored {
+			return errors.New("--force goes with --restored")
+		}
 		if *restored {
-			if _, err := client.Call(ctx, s.Client, s.Yard.DeclareRestore, &api.DeclareRestoreRequest{}); err != nil {
+			if _, err := client.Call(ctx, s.Client, s.Yard.DeclareRestore, &api.DeclareRestoreRequest{Force: *force}); err != nil {
 				return err
 			}
 		}

@@ -303,11 +303,6 @@ func (g *Gateway) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 	return askJanitor(ctx, g, apiconnect.JanitorClient.Fsck, req)
 }
 
-// DeclareRestore implements Yard.
-func (g *Gateway) DeclareRestore(ctx context.Context, req *api.DeclareRestoreRequest) (*api.Empty, error) {
-	return g.onceDone(ctx, "declare restore", "", req.Key, func(once string) error { return g.ledger.DeclareRestore(ctx, once) })
-}
-
 // Diff implements Yard.
 func (g *Gateway) Diff(ctx context.Context, req *api.DiffRequest, out *connect.ServerStream[api.DiffResponse]) error {
 	stream, err := askJanitor(ctx, g, apiconnect.JanitorClient.Diff, req)

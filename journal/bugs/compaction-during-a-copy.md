@@ -1,5 +1,7 @@
 # A compaction during the store's backup lost untouched saves from it
 
+**Status.** [`forkyard backup`](../backup.md) is now the documented way, and cannot lack a pack. The limit below holds only for other tools' copies.
+
 **Ids:** OU-4. The check of 81adfa8a found it.
 
 **How it showed.** A copy of the store, made after etcd's backup as the manual said, lacked states that nobody had touched.

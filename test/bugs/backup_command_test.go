@@ -40,7 +40,7 @@ func TestABackupUnderLoadResumesItsSandboxesWithTheirProcesses(t *testing.T) {
 	// Each round leaves packs that are mostly garbage, and has them compacted, unless a backup has locked collection.
 	var rewritten uint64
 	round := func(box *client.Sandbox) error {
-		_, err := box.Run(ctx, "head -c 100K /dev/urandom >/kept; head -c 2M /dev/urandom >/waste")
+		_, err := box.Run(ctx, "head -c 100K /dev/urandom >/kept; head -c 8M /dev/urandom >/waste")
 		early, snapErr := box.Snapshot(ctx)
 		if err := errors.Join(err, snapErr); err != nil {
 			return err
