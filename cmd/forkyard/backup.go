@@ -11,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forkyard/forkyard/internal/backup"
 	"github.com/forkyard/forkyard/internal/local"
@@ -40,10 +39,14 @@ docs/backup.md has the steps of a restore.`,
 		if err := f.findCluster(flags); err != nil {
 			return err
 		}
-		config := backup.Config{Dir: args[0], Progress: cmd.ErrOrStderr()}
-		if config.Etcd, err = f.etcdClientConfig(flags); err != nil {
+		if err := f.etcdAccess.load(); err != nil {
 			return err
 		}
+		keys, err := f.loadKeys(flags, wire.Janitor)
+		if err != nil {
+			return err
+		}
+		config := backup.Config{Dir: args[0], Etcd: f.ledgerConfig(keys), Progress: cmd.ErrOrStderr()}
 		if config.Store, err = blob.Open(cmd.Context(), f.store); err != nil {
 			return err
 		}
@@ -81,20 +84,4 @@ func (f *roleFlags) findCluster(flags *pflag.FlagSet) error {
 		return errors.New("give --etcd and --store, or source the env file of `forkyard up`")
 	}
 	return nil
-}
-
-// etcdClientConfig says how etcd's own client reaches it as a janitor would.
-func (f *roleFlags) etcdClientConfig(flags *pflag.FlagSet) (config clientv3.Config, err error) {
-	if err := f.etcdAccess.load(); err != nil {
-		return config, err
-	}
-	keys, err := f.loadKeys(flags, wire.Janitor)
-	if err != nil {
-		return config, err
-	}
-	config = clientv3.Config{Endpoints: f.etcd, TLS: cmp.Or(f.etcdAccess.tls, keys.ToEtcd()), Username: f.etcdAccess.login.User}
-	if config.Username != "" {
-		config.Password, err = f.etcdAccess.login.Password()
-	}
-	return config, err
 }

@@ -89,18 +89,22 @@ func (f *etcdFlags) load() error {
 	return err
 }
 
+func (f *roleFlags) ledgerConfig(keys *wire.Keys) ledger.Config {
+	return ledger.Config{Endpoints: f.etcd, TLS: cmp.Or(f.etcdAccess.tls, keys.ToEtcd()), Login: f.etcdAccess.login, Provisional: true}
+}
+
 func (f *roleFlags) openLedger(ctx context.Context, keys *wire.Keys) (*ledger.Ledger, error) {
 	defer sayIfSlow("etcd")()
-	secure := cmp.Or(f.etcdAccess.tls, keys.ToEtcd())
+	config := f.ledgerConfig(keys)
 	// gRPC takes a refused handshake for an outage, and would try for ever without saying why.
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	go func() {
-		if err := f.etcdMisconfigured(ctx, secure); err != nil {
+		if err := f.etcdMisconfigured(ctx, config.TLS); err != nil {
 			fail(err)
 		}
 	}()
-	records, err := ledger.Open(ctx, ledger.Config{Endpoints: f.etcd, TLS: secure, Login: f.etcdAccess.login, Provisional: true})
+	records, err := ledger.Open(ctx, config)
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

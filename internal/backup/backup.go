@@ -19,11 +19,11 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forkyard/forkyard/internal/janitor"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/ledger/etcdcopy"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -31,7 +31,7 @@ import (
 // Config says what to back up, and where.
 type Config struct {
 	Dir  string
-	Etcd clientv3.Config
+	Etcd ledger.Config
 	// Store is the whole bucket or directory, of which the cluster has a part.
 	Store blob.Store
 	// Progress is told of each step.
@@ -60,17 +60,17 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer dir.close()
-	unlock, err := lockCollection(ctx, config.Etcd)
+	unlock, err := etcdcopy.LockCollection(ctx, config.Etcd)
 	if err != nil {
 		return Report{}, err
 	}
 	defer unlock()
 
 	fmt.Fprintln(config.Progress, "Saving etcd.")
-	if err := saveEtcd(ctx, config.Etcd, dir.path(draftFile)); err != nil {
+	if err := etcdcopy.Save(ctx, config.Etcd, dir.path(draftFile)); err != nil {
 		return Report{}, err
 	}
-	records, err := openSnapshot(ctx, dir.path(draftFile))
+	records, err := etcdcopy.Open(ctx, dir.path(draftFile))
 	if err != nil {
 		return Report{}, err
 	}
@@ -142,6 +142,15 @@ func (b *backup) removeLeftovers(ctx context.Context, roots *ledger.Roots) error
 		return nil
 	}
 	return b.keepOnly(ctx, roots, earlier)
+}
+
+func readRoots(ctx context.Context, file string) (*ledger.Roots, error) {
+	records, err := etcdcopy.Open(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	defer records.Close()
+	return records.ReadRoots(ctx, 0, nil)
 }
 
 // keepOnly deletes the copy's packs that none of the roots holds.

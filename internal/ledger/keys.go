@@ -54,7 +54,7 @@ const (
 	turnPrefix = "fy/turn/" // + the hash of a name: who is doing that work
 	runPrefix  = "fy/run/"  // + the hash of a name: its lease
 
-	// BackupPrefix starts the key of each running backup's collection lock. Package backup puts it with a lease of etcd's,
+	// BackupPrefix starts the key of each running backup's collection lock. Package etcdcopy puts it with a lease of etcd's,
 	// so that it ends with that process.
 	BackupPrefix = "fy/backup/"
 

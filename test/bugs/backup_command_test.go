@@ -14,13 +14,13 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/backup"
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -114,7 +114,7 @@ func (a atStep) Write(line []byte) (int, error) {
 // backUp calls meanwhile between the snapshot of etcd and the first read of a pack.
 func (s *site) backUp(ctx context.Context, dir string, meanwhile func()) (backup.Report, error) {
 	return backup.Run(ctx, backup.Config{
-		Dir: s.path(dir), Etcd: clientv3.Config{Endpoints: s.etcd.Endpoints()},
+		Dir: s.path(dir), Etcd: ledger.Config{Endpoints: s.etcd.Endpoints()},
 		Store: must(blob.Open(ctx, s.path("store")))(s.t), Progress: atStep{"Copying", meanwhile},
 	})
 }

@@ -111,6 +111,14 @@ func TestAnEtcdWithItsOwnAuthorityAndUsers(t *testing.T) {
 	box := must(yard.Create(ctx, "tiny", client.Options{Queue: time.Minute}))(t)
 	check(t, box.Write(ctx, "/note", []byte("new")))
 
+	backUp := slices.Concat([]string{"backup", in("backup"), "--store", in("store")}, flags[2:])
+	if out, err := run(backUp...); err == nil || !strings.Contains(string(out), "permission denied") {
+		t.Errorf("without the role root a backup ends with %v: %s", err, out)
+	}
+	if out, err := run(append(backUp, "--etcd-user=root", "--etcd-password-file", in("password"))...); err != nil {
+		t.Errorf("a backup ends with %v: %s", err, out)
+	}
+
 	// A new password ends every login.
 	check(t, os.WriteFile(in("password"), []byte("second"), 0o600))
 	must(connect().UserChangePassword(ctx, "yard", "second"))(t)

@@ -1,4 +1,6 @@
-package backup
+// Package etcdcopy is a backup's side of etcd: its collection lock, the snapshot, and reading that file.
+// It uses etcd's own client, as package kv has neither leases nor streams.
+package etcdcopy
 
 import (
 	"context"
@@ -18,16 +20,25 @@ import (
 // lockLease is how long the collection lock outlasts a backup that was killed. It also bounds each small request to etcd.
 const lockLease = 15 * time.Second
 
-// tuned returns config with what makes its client notice a member that has gone silent.
-func tuned(config clientv3.Config) clientv3.Config {
-	config.Logger = zap.NewNop()
-	config.DialTimeout, config.DialKeepAliveTime, config.DialKeepAliveTimeout = lockLease, lockLease, lockLease
-	return config
+// clientConfig is for a client that notices a member which has gone silent.
+func clientConfig(config ledger.Config) (c clientv3.Config, err error) {
+	c = clientv3.Config{
+		Endpoints: config.Endpoints, TLS: config.TLS, Username: config.Login.User, Logger: zap.NewNop(),
+		DialTimeout: lockLease, DialKeepAliveTime: lockLease, DialKeepAliveTimeout: lockLease,
+	}
+	if c.Username != "" {
+		c.Password, err = config.Login.Password()
+	}
+	return c, err
 }
 
-// lockCollection stops collection and compaction until unlock is called, or this process ends. Each backup has a key of its own, so it
+// LockCollection stops collection and compaction until unlock is called, or this process ends. Each backup has a key of its own, so it
 // neither releases nor depends on another backup's lock, or an operator's `gc --hold`.
-func lockCollection(ctx context.Context, config clientv3.Config) (unlock func(), err error) {
+func LockCollection(ctx context.Context, access ledger.Config) (unlock func(), err error) {
+	config, err := clientConfig(access)
+	if err != nil {
+		return nil, err
+	}
 	var etcd *clientv3.Client
 	var lease clientv3.LeaseID
 	err = atSomeMember(ctx, config, func(member clientv3.Config) error {
@@ -42,7 +53,7 @@ func lockCollection(ctx context.Context, config clientv3.Config) (unlock func(),
 		})
 	})
 	if err == nil {
-		etcd, err = clientv3.New(tuned(config))
+		etcd, err = clientv3.New(config)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("locking collection: %w", err)
@@ -66,16 +77,20 @@ func lockCollection(ctx context.Context, config clientv3.Config) (unlock func(),
 	}, nil
 }
 
-// saveEtcd writes a snapshot that has every write which was acknowledged before the call.
-func saveEtcd(ctx context.Context, config clientv3.Config, file string) error {
-	err := atSomeMember(ctx, config, func(member clientv3.Config) error {
+// Save writes a snapshot that has every write which was acknowledged before the call.
+func Save(ctx context.Context, access ledger.Config, file string) error {
+	config, err := clientConfig(access)
+	if err != nil {
+		return err
+	}
+	err = atSomeMember(ctx, config, func(member clientv3.Config) error {
 		// A member sends what it has, however old. It answers a linearizable read only once it has caught up.
 		err := withClient(ctx, member, func(ctx context.Context, c *clientv3.Client) error {
 			_, err := c.Get(ctx, ledger.BackupPrefix)
 			return err
 		})
 		if err == nil {
-			_, err = snapshot.SaveWithVersion(ctx, zap.NewNop(), tuned(member), file)
+			_, err = snapshot.SaveWithVersion(ctx, zap.NewNop(), member, file)
 		}
 		return err
 	})
@@ -105,7 +120,7 @@ func withClient(ctx context.Context, config clientv3.Config, do func(context.Con
 	ctx, cancel := context.WithTimeout(ctx, lockLease)
 	defer cancel()
 	config.Context = ctx
-	c, err := clientv3.New(tuned(config))
+	c, err := clientv3.New(config)
 	if err != nil {
 		return err
 	}

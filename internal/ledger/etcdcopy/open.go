@@ -1,4 +1,4 @@
-package backup
+package etcdcopy
 
 import (
 	"bytes"
@@ -21,9 +21,9 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger/kv"
 )
 
-// openSnapshot returns a read-only ledger of the records in a file that etcd has saved. It runs no etcd, which would have to
+// Open returns a read-only ledger of the records in a file that etcd has saved. It runs no etcd, which would have to
 // listen somewhere, and would ask for the cluster's logins.
-func openSnapshot(ctx context.Context, file string) (*ledger.Ledger, error) {
+func Open(ctx context.Context, file string) (*ledger.Ledger, error) {
 	if err := verifyChecksum(file); err != nil {
 		return nil, err
 	}
@@ -36,15 +36,6 @@ func openSnapshot(ctx context.Context, file string) (*ledger.Ledger, error) {
 		return nil, errors.New("etcd holds no cluster: check --etcd")
 	}
 	return records, err
-}
-
-func readRoots(ctx context.Context, file string) (*ledger.Roots, error) {
-	records, err := openSnapshot(ctx, file)
-	if err != nil {
-		return nil, err
-	}
-	defer records.Close()
-	return records.ReadRoots(ctx, 0, nil)
 }
 
 // verifyChecksum compares the file with the SHA-256 at its end, as `etcdutl snapshot restore` will.
