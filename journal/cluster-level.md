@@ -65,3 +65,12 @@ The raise used to write its bar on every attempt, and to require that revision i
 `raise-level` also passes over the gateways that an earlier raise has shut out, or their entries would have held up the next raise for a day.
 
 Three tests of `internal/sandbox` made level 1's saves with this build's own writer. The one that matters, that such processes keep their numbers and get stubs of both editions, now uses the real 4cffd5c6 in `test/upgrade`.
+
+**Wrong guesses.** A host did not exit as the other roles did: its warden took the refusal for a crash, and started it again for ever. The daemon now exits with a code that ends the warden too.
+The test of undoing an upgrade then found `raise-level` refused by gateways that had long stopped. They had listened on port 0, so each restart left another entry. The tests now keep one address, as a real gateway does.
+
+## Level 4
+Level 3 is pinned at 7865d2df. A list of fields shows that none has changed its meaning, but not that a new one stays unwritten until the level is raised.
+Undoing an upgrade shows that for saves, which 0.2.0 refuses if they have an unknown field. It shows nothing for records, from which 0.2.0 drops such a field in silence.
+So `test/upgrade` reads every key in etcd and the state of every save, at level 3, and fails on any key, field or enum value that 7865d2df lacks. To prove that the search works, it must find level 3's fields when it is given level 2's list.
+It sees only what its workload has stored, so each new field needs a call in `useEverything`.

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/forkyard/forkyard/internal/bench"
 	"github.com/forkyard/forkyard/internal/cli"
+	"github.com/forkyard/forkyard/internal/host/warden"
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/version"
 )
 
@@ -30,5 +33,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
-	os.Exit(cli.Report(os.Stderr, err))
+	code := cli.Report(os.Stderr, err)
+	if _, refused := errors.AsType[*ledger.OlderRolesError](err); refused {
+		code = warden.ExitRefused
+	}
+	os.Exit(code)
 }

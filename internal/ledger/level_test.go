@@ -50,6 +50,40 @@ func TestAnOlderClusterIsRaisedOnceItsMembersHaveStopped(t *testing.T) {
 	})
 }
 
+func TestRaisingTheLevelClosesOnlyOlderLanesAndMembers(t *testing.T) {
+	ctx, etcd := t.Context(), kvtest.New()
+	// As a cluster of the last release is, with one of its hosts at work, and a gateway that an earlier raise has shut out.
+	oldest := uint32(level.Oldest)
+	laid := must(etcd.Txn(ctx, kv.Txn{Then: append(bar("id", level.Oldest), putLevel(level.Oldest),
+		kv.Put(lanePrefix+"old", mustMarshal(&recordpb.Lane{Level: oldest})), kv.Put(gatewayPrefix+"gone", []byte("v0/level-2")),
+		kv.Put(memberPrefix+"old", mustMarshal(&recordpb.Member{Name: "elder", Role: string(Host), Level: oldest})), kv.Put(beatPrefix+"old", mustMarshal(new(recordpb.Lane))),
+	)}))
+	gateway, host := must(OpenStore(ctx, etcd)), must(OpenStore(ctx, etcd))
+	self := must(host.Register(ctx, Member{Name: "new", Role: Host}))
+	if older, ok := errors.AsType[*OlderRolesError](gateway.RaiseLevel(ctx, false)); !ok || fmt.Sprint(older.Roles) != "[host elder]" || gateway.Level() != level.Oldest {
+		t.Fatalf("it gives %v, at level %d", older, gateway.Level())
+	}
+	lane := host.lanes.idle[0].key
+	for range 2 {
+		if err := gateway.RaiseLevel(ctx, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if late := must(etcd.Txn(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(lanePrefix+"old", laid.Rev)}})); late.Succeeded {
+		t.Error("a transaction on the old lane would still land")
+	}
+	if old := must(gateway.GetMember(ctx, "old")); old.State != Dead {
+		t.Errorf("the old host is %v", old.State)
+	}
+	must(host.OpenUpload(ctx, self))
+	if err := host.Renew(ctx, self, nil); err != nil || host.Level() != level.Top || host.lanes.idle[0].key != lane {
+		t.Errorf("the new host is at level %d, or has lost its lane: %v", host.Level(), err)
+	}
+	if later := must(OpenStore(ctx, etcd)); later.ClusterID() != "id" || later.Level() != level.Top {
+		t.Errorf("a later role finds the cluster %q, at level %d", later.ClusterID(), later.Level())
+	}
+}
+
 func TestABuildBelowTheClustersLevelDoesNothing(t *testing.T) {
 	ctx, etcd := t.Context(), kvtest.New()
 	running := must(OpenStore(ctx, etcd))

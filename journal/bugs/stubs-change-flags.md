@@ -15,4 +15,4 @@ The first edition's stubs, and those that finish a transfer or keep a receive's 
 
 **Cost.** Nine more instructions and 8 more bytes of stack for each redirected call. glibc's stubs still fit in 8 KiB. Where the flags are read, a transfer that a stop cuts short returns its short count, and a socket's timeout starts afresh.
 
-**Test.** `FlagsAreKept` and `FlagsAreKeptAtLevelOne` in `TestStubsDoNoHarm` (`internal/sandbox`), which failed without the fix.
+**Test.** `FlagsAreKept` in `TestStubsDoNoHarm` (`internal/sandbox`), which failed without the fix.

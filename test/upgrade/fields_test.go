@@ -71,6 +71,20 @@ func storedFields(t testing.TB) (types map[storedField]string, isGone func(store
 
 func fieldsFile(l level.Level) string { return fmt.Sprintf("testdata/fields-%d.txt", l) }
 
+// pinnedFields returns what storedFields did at a released level.
+func pinnedFields(t testing.TB, l level.Level) map[storedField]string {
+	text, err := os.ReadFile(fieldsFile(l))
+	check(t, err)
+	types := map[storedField]string{}
+	for line := range strings.Lines(string(text)) {
+		var f storedField
+		_, err := fmt.Sscan(line, &f.owner, &f.number)
+		check(t, err)
+		types[f] = strings.SplitN(strings.TrimSpace(line), " ", 3)[2]
+	}
+	return types
+}
+
 // A released level's fields keep their numbers and types, or their numbers are reserved. Once the top level is pinned, a new
 // field needs a new level: the builds of this one would refuse a save that has it, and drop it from a record.
 func TestStoredFieldsKeepTheirMeaning(t *testing.T) {
@@ -85,16 +99,10 @@ func TestStoredFieldsKeepTheirMeaning(t *testing.T) {
 	}
 	unpinned := maps.Clone(types)
 	for l := level.One; l <= level.Top; l++ {
-		text, err := os.ReadFile(fieldsFile(l))
-		if l == level.Top && os.IsNotExist(err) { // it has not been released
+		if _, err := os.Stat(fieldsFile(l)); l == level.Top && os.IsNotExist(err) { // it has not been released
 			return
 		}
-		check(t, err)
-		for line := range strings.Lines(string(text)) {
-			var f storedField
-			_, err := fmt.Sscan(line, &f.owner, &f.number)
-			check(t, err)
-			was := strings.SplitN(strings.TrimSpace(line), " ", 3)[2]
+		for f, was := range pinnedFields(t, l) {
 			if now, ok := types[f]; ok && now != was || !ok && !isGone(f) {
 				t.Errorf("at level %d, number %d of %s is %q; now it is %q, and not reserved", l, f.number, f.owner, was, now)
 			}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -36,6 +39,7 @@ func TestOldAndNewRolesWorkTogether(t *testing.T) {
 	})
 
 	t.Run("command", func(t *testing.T) { testThisCommand(t, m) })
+	t.Run("placement", func(t *testing.T) { testPlacement(t, m) })
 
 	// A rollback to the other build's snapshot, and then a failover from the old host to the new.
 	parent := startCounter(t, m.old, "host0")
@@ -56,6 +60,45 @@ func TestOldAndNewRolesWorkTogether(t *testing.T) {
 	expectWhole(t, m.old)
 	expectWhole(t, m.Client)
 	expectLevel(t, m.Cluster, level.Oldest)
+	expectReleasedFormats(t, m.Cluster)
+}
+
+// No cluster has both a save of the top level and a host of the last release, so this only marks a snapshot as one, and then as one for no host.
+func testPlacement(t *testing.T, m *mixed) {
+	box := startCounter(t, m.Client, "host1")
+	snapshot, err := box.Snapshot(t.Context())
+	check(t, err)
+	check(t, box.Destroy(t.Context()))
+	records := ledgerOf(t, m.Cluster)
+	mark := func(needs func(string) string) {
+		await(t, "a commit", func() bool { // the snapshot may be being compacted
+			record, err := records.GetSnapshot(t.Context(), snapshot.ID)
+			check(t, err)
+			record.Needs = needs(record.Needs)
+			return records.CommitEach(t.Context(), []ledger.Commit{{Put: []ledger.Record{record}}})[0] == nil
+		})
+	}
+	mark(func(needs string) string { return cpuclass.WithLevel(needs, level.Top) })
+	for yard, name := range map[*client.Client]string{m.Client: fmt.Sprint("formats of level ", level.Top), m.old: "features that this version does not know"} {
+		_, err := yard.Snapshot(snapshot.ID).Fork(t.Context(), 1, client.Options{Host: "host1"})
+		if api.KindOf(err) != api.Incompatible || !strings.Contains(err.Error(), name) {
+			t.Errorf("a fork on the old host gave %v", err)
+		}
+		for range 3 {
+			child := forkOne(t, yard.Snapshot(snapshot.ID), client.Options{})
+			if expectCount(t, child, 1); child.Host() != "host0" {
+				t.Errorf("a child went to %s", child.Host())
+			}
+			check(t, child.Destroy(t.Context()))
+		}
+	}
+	mark(func(needs string) string { return "otherkernel" + needs[strings.Index(needs, "-"):] })
+	if _, err := snapshot.Fork(t.Context(), 1); api.KindOf(err) != api.Incompatible {
+		t.Errorf("a fork for another kernel gave %v", err)
+	}
+	child := forkOne(t, snapshot, client.Options{Host: "host0", OrFilesOnly: true})
+	sh(t, child, "test -e /counter.py")
+	check(t, child.Destroy(t.Context()))
 }
 
 func testThisCommand(t *testing.T, m *mixed) {

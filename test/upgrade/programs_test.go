@@ -38,6 +38,10 @@ func TestServersOfLevelTwoOutliveAnUpgrade(t *testing.T) { testPrograms(t, level
 
 func TestRuntimesOfLevelTwoOutliveAnUpgrade(t *testing.T) { testPrograms(t, levelTwoBuild, runtimes) }
 
+func TestServersOfTheReleaseOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, servers) }
+
+func TestRuntimesOfTheReleaseOutliveAnUpgrade(t *testing.T) { testPrograms(t, release, runtimes) }
+
 // A journey is what is left of a program from one life of the cluster to the next.
 type journey struct {
 	programs.Program
@@ -61,6 +65,7 @@ func testPrograms(t *testing.T, commit string, list []programs.Program) {
 		j.travel(t, c)
 	})
 	expectWhole(t, c.Client)
+	expectReleasedFormats(t, c)
 
 	if commit == release {
 		restartAs(c, buildOf(t, commit))

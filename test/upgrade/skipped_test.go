@@ -1,10 +1,10 @@
 package upgrade
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/forkyard/forkyard/client"
-	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/level"
 )
 
@@ -24,11 +24,11 @@ func TestLevelOneIsRaisedOnceItsRolesHaveStopped(t *testing.T) {
 }
 
 func TestLevelTwoIsRaisedOnceItsRolesHaveStopped(t *testing.T) {
-	testSkippedRelease(t, levelTwoBuild, ledger.ErrTooOld.Error(), "['fy stub2']")
+	testSkippedRelease(t, levelTwoBuild, barred, "['fy stub2']")
 }
 
-// testSkippedRelease upgrades from a build that cannot run beside this one. That build says barred once it has been shut out.
-func testSkippedRelease(t *testing.T, commit, barred, editions string) {
+// testSkippedRelease upgrades from a build that cannot run beside this one. That build says refusal once it has been shut out.
+func testSkippedRelease(t *testing.T, commit, refusal, editions string) {
 	c := startAs(t, commit, "--hosts", "1")
 	box := startCounter(t, c.Client, "host0")
 	snapshot, err := box.Snapshot(t.Context())
@@ -57,7 +57,13 @@ func testSkippedRelease(t *testing.T, commit, barred, editions string) {
 	c.Start()
 	expectLevel(t, c, level.Oldest)
 	for _, role := range []string{"gateway", "host", "janitor"} {
-		joinAs(t, c, commit, role, "late").awaitWords(barred)
+		joinAs(t, c, commit, role, "late").awaitWords(refusal)
+	}
+	if commit == levelOneBuild { // its janitor does not exit
+		await(t, "a word on the old janitor in the status", func() bool {
+			out, _ := cli(t, c, "status")
+			return strings.Contains(out, "janitor late is too old")
+		})
 	}
 	expectCount(t, forkOne(t, c.Snapshot(snapshot.ID), client.Options{}), 1)
 	box = c.Sandbox(box.ID)

@@ -57,7 +57,9 @@ func buildOf(t testing.TB, commit string) string {
 // startAs starts a new cluster of a commit's build. Its client accepts interruptions, as restarts make them: results are what count.
 func startAs(t *testing.T, commit string, flags ...string) *clustertest.Cluster {
 	t.Helper()
-	return clustertest.StartBuild(t, buildOf(t, commit), append(flags, "--host-memory", "4GiB", "--host-cache", "1GiB")...).AcceptInterrupted()
+	// The gateway keeps its address. Otherwise each restart would leave one listed that holds up raise-level.
+	flags = append(flags, "--listen", roleAddress(t), "--host-memory", "4GiB", "--host-cache", "1GiB")
+	return clustertest.StartBuild(t, buildOf(t, commit), flags...).AcceptInterrupted()
 }
 
 // thisBuild stands for the binary under test.

@@ -93,6 +93,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		if ctx.Err() != nil || errors.Is(err, errSetUp) || errors.Is(err, errQuit) {
 			return err
 		}
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == ExitRefused {
+			return errRefused
+		}
 		slog.Warn("starting the host afresh", "why", err)
 		select {
 		case <-ctx.Done():
@@ -104,9 +107,13 @@ func Run(ctx context.Context, config Config) (err error) {
 
 var (
 	// errSetUp marks a failure that starting again would only repeat.
-	errSetUp = errors.New("cannot set the host up (try `forkyard doctor`)")
-	errQuit  = errors.New("told to quit without saving")
+	errSetUp   = errors.New("cannot set the host up (try `forkyard doctor`)")
+	errQuit    = errors.New("told to quit without saving")
+	errRefused = errors.New("the host cannot join this cluster, for the reason above")
 )
+
+// ExitRefused is the exit code of a part that cannot join its cluster until the operator acts. The host then exits too.
+const ExitRefused = 78
 
 func privateMounts() error {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {

@@ -1,0 +1,74 @@
+package upgrade
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+// useEverything makes the calls that can store a field which the last release lacks. Add one for each new field.
+// It leaves box paused, with a command that has yet to end.
+func useEverything(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
+	ctx := t.Context()
+	sh(t, box, "head -c 8M /dev/urandom >/large; echo out; echo err >&2")
+	bound := new(patience.Microseconds())
+	_, err := box.Exec(ctx, &api.ExecRequest{Script: "sleep 0.1", MaxLostUs: bound}, client.Output{})
+	check(t, err)
+	reading, err := box.Exec(ctx, &api.ExecRequest{Script: "read", Background: true, KeepStdin: true, MaxLostUs: bound}, client.Output{})
+	check(t, err)
+	_, err = client.Call(ctx, c.Client, c.Guest.Input, &api.InputRequest{Target: box.Target(), Command: reading.Command, DelayedUs: 1})
+	check(t, err)
+	snapshot, err := box.Snapshot(ctx, client.Options{Labels: map[string]string{"kept": "1"}, TTL: time.Hour})
+	check(t, err)
+	children, err := snapshot.Fork(ctx, 3, client.Options{TTL: time.Hour, Queue: patience})
+	check(t, err)
+	check(t, children[0].Rollback(ctx, snapshot))
+	check(t, children[1].Park(ctx))
+	sh(t, children[1], "true")
+	check(t, children[2].PauseAndHold(ctx))
+	_, err = c.Pause(ctx, client.Batch{Sandboxes: append(children[:2], box)})
+	check(t, err)
+}
+
+func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) {
+	c := startAs(t, release, "--hosts", "1")
+	box := startCounter(t, c.Client, "")
+	count := 0
+	resume := func() {
+		t.Helper()
+		box, count = c.Sandbox(box.ID), count+1
+		check(t, box.Resume(t.Context(), client.Options{Queue: patience}))
+		expectCount(t, box, count)
+	}
+
+	restartAs(c, thisBuild)
+	expectLevel(t, c, level.Oldest)
+	resume()
+	useEverything(t, c, box)
+	expectReleasedFormats(t, c)
+	// The same search must find what level 3 added, in a record and in a save, or it has proved nothing.
+	found := storedBeyond(t, c, level.Two)
+	for _, field := range []string{"forkyard.ledger.v1.Sandbox.undone_until", "forkyard.sandbox.CommandState.turns"} {
+		if !slices.Contains(found, field) {
+			t.Errorf("%s is not among the fields that level 2 lacks: %v", field, found)
+		}
+	}
+
+	restartAs(c, buildOf(t, release))
+	resume()
+	expectWhole(t, c.Client)
+
+	restartAs(c, thisBuild)
+	raise(t, c)
+	awaitTopLevel(t, c)
+	resume()
+	useEverything(t, c, box)
+	t.Logf("level %d has added %v", level.Top, storedBeyond(t, c, level.Oldest))
+	resume()
+	expectWhole(t, c.Client)
+}
