@@ -66,11 +66,12 @@ func TestRootInsideIsNobodyOutside(t *testing.T) {
 }
 
 func TestHostAndInitAreOutOfReach(t *testing.T) {
-	j := jailtest.Start(t)
+	factory := jailtest.Factory(t, nil)
+	j := jailtest.StartOn(t, factory, jailtest.NewDisk(t), jail.Options{})
 	for _, attempt := range []string{
-		"cat /proc/1/environ", "ls /proc/1/fd", "ls /proc/1/root/", "echo 1000 >/proc/1/oom_score_adj",
+		"cat /proc/1/environ", "ls /proc/1/task/1/fd", "umount /proc/1/fd", "ls /proc/1/root/", "echo 1000 >/proc/1/oom_score_adj",
 		"echo 1 >/proc/sys/net/ipv4/ip_forward", "echo 9 >/proc/sys/user/max_user_namespaces", "echo h >/proc/sysrq-trigger",
-		"grep . /proc/kallsyms", "grep . /proc/cmdline", "ls /sys/fs/cgroup/cgroup.procs", "grep -w -e cgroup -e cgroup2 <(cut -d' ' -f3 /proc/mounts)", "echo 1 >/sys/fs/cgroup/pids.max", "rm /dev/null", "chmod 0 /dev/null",
+		"grep . /proc/kallsyms", "grep . /proc/cmdline", "ls /sys/fs/cgroup/cgroup.procs", "grep -w -e cgroup -e cgroup2 <(cut -d' ' -f3 /proc/mounts)", "echo 1 >/sys/fs/cgroup/pids.max", "rm /dev/null",
 		"mknod /disk b 254 0", "umount /proc/keys", "mount -t tmpfs x /mnt", "unshare -U true", "hostname other",
 	} {
 		if out, status := j.Run(t, attempt); status == 0 {
@@ -78,6 +79,14 @@ func TestHostAndInitAreOutOfReach(t *testing.T) {
 		}
 	}
 	equal(t, sh(t, j, "kill -KILL 1; kill -STOP 1; kill -SEGV 1; echo alive"), "alive\n")
+	// Init's descriptors are covered with links, and the devices that a jail may change are its own.
+	equal(t, sh(t, j, "readlink /proc/1/fd/*"), strings.Repeat("/dev/null\n", 3))
+	sh(t, j, "chmod 0 /dev/full")
+	other := jailtest.StartOn(t, factory, jailtest.NewDisk(t), jail.Options{})
+	equal(t, sh(t, other, "stat -Lc %a /dev/full"), "666\n")
+	if info, err := os.Stat("/dev/full"); err != nil || info.Mode().Perm() != 0o666 {
+		t.Errorf("the machine's /dev/full is %v: %v", info, err)
+	}
 	// The classic way out of a chroot ends at the jail's own root.
 	equal(t, sh(t, j, `touch /inside; python3 -c '
 import os
