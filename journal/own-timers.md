@@ -21,6 +21,8 @@ But the clock and the sleeps ran on. An independent check got 6 wrong answers of
 **So there is no cure.** When the alarm is due, three programs look the same: one that needs a little more CPU, one that runs until a time on the clock, and one that never ends.
 The clock is read with no system call. Only a later alarm is right for the first, only a punctual one for the second, and an excuse rewards the third.
 
+A caller can choose the excuse, though: see [`max_lost`](max-lost.md), which graders use.
+
 An alarm with no handler shows nowhere in `/proc`. To find it before Linux 6.15 we would have to stop every process of a sandbox that is behind, and [a stop can be noticed](a-stop-ends-a-call.md).
 
 ## An excuse from endless cold reads (CHK-22)

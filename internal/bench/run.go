@@ -242,12 +242,24 @@ func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, k
 	}
 	if err == nil {
 		r.report.Count(report.Checked, 1)
+		if call.Kind == work.Grade {
+			r.countGrade(result.Exit)
+		}
 		err = call.Check(int(result.Exit.Code), result.Stdout, result.Stderr)
 	}
 	if err != nil {
 		return fmt.Errorf("%s in %s on %s: %w", call.Kind, box.ID, box.Host(), err)
 	}
 	return nil
+}
+
+// countGrade records whether a grading command would have passed the default bound on lost time. The benchmark's calls set none.
+func (r *run) countGrade(exit *api.Exit) {
+	r.report.Count(report.Grades, 1)
+	bound := api.MaxLost(api.GradingMaxLost.Microseconds(), api.GradingMaxLostShare, exit.Timing.GetRunUs())
+	if exit.Stalled.GetSinceStartUs() <= bound && !exit.Stalled.GetInterrupted() {
+		r.report.Count(report.GradesWithinBound, 1)
+	}
 }
 
 const baseImage = "base"

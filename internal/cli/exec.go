@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -55,6 +56,9 @@ func execCommand() *cobra.Command {
 		}
 		return nil
 	})
+	cmd.Flags().Func("max-lost", "fail if the platform takes more `TIME` from it; for a grader use 1s,10%, of which the larger applies", func(text string) error {
+		return parseMaxLost(text, req)
+	})
 	// These four are off, so that exec behaves as a local command in a pipe does. Turn on --detach for a server, --tty for an interactive
 	// program, --no-stdin in a loop that reads stdin itself, and --json for scripts. They gain no speed, so nothing was measured, and they
 	// have no journal entry.
@@ -98,10 +102,32 @@ func execCommand() *cobra.Command {
 		return cmp.Or(s.print(map[string]any{
 			"exit_code": status, "stdout": stdout.String(), "stderr": stderr.String(),
 			"stalled": quiet.exit.GetStalled().Total().Seconds(), "interrupted": interrupted, "oom_kills": quiet.exit.GetOomKills(),
+			"stalled_total": float64(quiet.exit.GetStalled().GetTotalUs()) / 1e6, "connection_cut": quiet.exit.GetStalled().GetConnectionCut(),
 			"timed_out": timedOut, "hint": quiet.exit.GetHint(), "output_cut": quiet.exit.GetOutputCut(),
 			"seconds": float64(quiet.exit.GetTiming().GetRunUs()) / 1e6, "cpu_seconds": float64(quiet.exit.GetCpuUs()) / 1e6, "peak_memory": quiet.exit.GetPeakMemory(),
 		}), err)
 	})
+}
+
+// parseMaxLost reads a duration, a percentage of the command's time, or both.
+func parseMaxLost(text string, req *api.ExecRequest) error {
+	for part := range strings.SplitSeq(text, ",") {
+		part = strings.TrimSpace(part)
+		if number, isShare := strings.CutSuffix(part, "%"); isShare {
+			percent, err := strconv.ParseFloat(number, 64)
+			if err != nil {
+				return errors.New("write a share as 10%")
+			}
+			req.MaxLostShare = new(percent / 100)
+			continue
+		}
+		bound, err := time.ParseDuration(part)
+		if err != nil {
+			return errors.New("write it as 1s, as 10%, or as 1s,10%")
+		}
+		req.MaxLostUs = new(bound.Microseconds())
+	}
+	return nil
 }
 
 func attachCommand() *cobra.Command {

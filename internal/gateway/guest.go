@@ -97,6 +97,9 @@ func (g guest) follow(ctx context.Context, f *follower, out *connect.ServerStrea
 			if starts && exit.Stalled != nil && exit.Timing.QueueUs >= leastQueued.Microseconds() {
 				exit.Stalled.QueueUs += exit.Timing.QueueUs
 			}
+			if exit.Stalled != nil { // it also covers the wait to start, and a host that is too old to add up
+				exit.Stalled.TotalUs = max(exit.Stalled.TotalUs, exit.Stalled.Excused().Microseconds())
+			}
 		}
 		err = relay(p, stream, func(event *api.ExecEvent) error {
 			if exit := event.GetExit(); exit != nil {

@@ -37,6 +37,7 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 		}
 		conn = &forwarded{Conn: conn, beforeClose: sync.OnceFunc(func() {
 			if gatewayIsGone(ctx) {
+				in.Sandbox.Commands().NoteCut()
 				in.Sandbox.Commands().Harm("a connection to one of its ports was cut with its gateway")
 			}
 		})}

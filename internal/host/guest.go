@@ -171,7 +171,20 @@ func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *conn
 }
 
 func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Commands().Input(ctx, req) })
+	began := time.Now()
+	var amended *api.Stalled
+	res, err := g.change(ctx, req.Target, func(in *instance) (err error) {
+		if req.DelayedUs > 0 && in.Sandbox != nil {
+			amended, err = in.Sandbox.Commands().ReportDelay(ctx, req)
+			onlyReports := len(req.Data) == 0 && !req.Close && req.Offset == nil && req.HeldUs == 0
+			if err != nil || onlyReports {
+				return err
+			}
+		}
+		return in.Commands().Input(ctx, req)
+	})
+	res.HandledUs, res.Stalled = new(time.Since(began).Microseconds()), amended
+	return res, err
 }
 
 func (g guest) Signal(ctx context.Context, req *api.SignalRequest) (*api.GuestResponse, error) {

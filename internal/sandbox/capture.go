@@ -13,6 +13,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/budget"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -204,6 +205,12 @@ func (cs *captures) captureParked(ctx context.Context, sink pack.Sink, leaves bo
 
 func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
 	s := cs.sandbox
+	var peakDisk uint64
+	if s.level >= level.Four {
+		peakDisk = s.Disks.measurePeak()
+	} else {
+		at.commands.ForgetTotals()
+	}
 	var warnings []string
 	if at.leftOut != "" {
 		warnings = append(warnings, at.leftOut)
@@ -218,6 +225,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 
 		LeftImageUnixNs: s.leftImage.UnixNano(), GraftsLeftImage: s.graftsLeftImage, Requests: at.requests, KnownNames: s.saveKnownNames(),
+		PeakDiskBytes: peakDisk,
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)

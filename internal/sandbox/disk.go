@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
@@ -18,6 +19,8 @@ type Disks struct {
 	tree         snapshot.Tree // the files that it started with
 	growth       *DiskGrowth   // as of Start
 	topBitInodes bool          // as in State
+	// peak is the most that main has been seen to hold since the sandbox's fork.
+	peak atomic.Uint64
 
 	// These change only under the whole gate.
 	main  *disk.Disk  // and under Sandbox.mu
@@ -56,6 +59,17 @@ func (s *Sandbox) DiskBytes() uint64 {
 		return uint64(d.Used())
 	}
 	return 0
+}
+
+// measurePeak adds the disk's present use to its peak, and returns that.
+func (ds *Disks) measurePeak() uint64 {
+	used := ds.sandbox.DiskBytes()
+	for {
+		peak := ds.peak.Load()
+		if used <= peak || ds.peak.CompareAndSwap(peak, used) {
+			return max(peak, used)
+		}
+	}
 }
 
 // Footprint is what its files mean for the host's disk.

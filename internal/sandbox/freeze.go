@@ -34,13 +34,12 @@ type freeze struct {
 	// These are set by readProcesses.
 	pending *process.Pending
 	agenda  *Agenda
-	// resets says that killing the processes would reset outside connections, for which they get resetMarks.
+	// resets says that killing the processes would reset connections with the outside. That interrupts running commands.
+	// Background jobs get resetMarks only for connections that they have made, since the client of any other is told of its reset.
 	resets     bool
 	resetMarks []*command.Mark
 	// filesErr waits for draft, whose refusals say more.
 	filesErr error
-	// filesTook is how long readAll has needed for the files.
-	filesTook time.Duration
 }
 
 // freeze stops r's threads. askedIdle says that the caller has just called Idle, with the commands held.
@@ -108,9 +107,7 @@ func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOp
 	var files sync.WaitGroup
 	files.Go(func() {
 		defer panics.Recover(func(cause error) { f.filesErr = cause })
-		began := time.Now()
 		f.at.tree, f.filesErr = f.sandbox.Disks.main.Capture(ctx, f.sink)
-		f.filesTook = time.Since(began)
 	})
 	err = f.readProcesses(ctx, how)
 	files.Wait()
@@ -119,6 +116,9 @@ func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOp
 	}
 	resumed := leaves || isUnasked(ctx) // and not forked, by one who has chosen this moment
 	f.at.agenda = f.agenda.toSave(resumed)
+	if f.resets {
+		f.at.commands.NoteCut()
+	}
 	if f.resets && resumed {
 		f.at.commands.Interrupt(connectionsReset, f.resetMarks)
 	}
@@ -127,7 +127,9 @@ func (f *freeze) readAll(ctx context.Context, leaves bool, how process.CaptureOp
 
 func (f *freeze) readProcesses(ctx context.Context, how process.CaptureOptions) (err error) {
 	s := f.sandbox
-	f.resets = f.run.jail.Network().Outbound() > 0
+	network := f.run.jail.Network()
+	outbound := network.Outbound() > 0
+	f.resets = outbound || network.Inbound() > 0
 	how.Reader, how.Sink, how.External = s.rt.cfg.Chunks, cmp.Or(how.Sink, f.sink), s.commands.Streams()
 	maps.Copy(how.External, s.services.Streams())
 	how.FailedReads, how.Unshared = s.rt.failedReads, s.Scratch.wrote
@@ -138,7 +140,7 @@ func (f *freeze) readProcesses(ctx context.Context, how process.CaptureOptions) 
 		f.pending.NextTimer = 0
 	}
 	f.agenda = s.jobs.agendaOf(f.pending)
-	if f.resets {
+	if outbound {
 		f.resetMarks = s.commands.MarksFor(time.Now(), f.agenda.Sessions, connectionsReset)
 	}
 	return nil
@@ -184,6 +186,7 @@ func (f *freeze) kill(ctx context.Context, tried *Capture) (c *Capture, err erro
 	s.parking.setImage(f.at.image, r.privateBytes())
 	s.jobs.agenda = f.agenda
 	if f.resets {
+		s.commands.NoteCut()
 		s.stalls.Interrupt(connectionsReset)
 		s.commands.Mark(f.resetMarks)
 	}

@@ -102,7 +102,10 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		}
 	}()
 	j.WrapThaws(func(thaw func()) { s.jobs.hideFreeze(r, thaw) })
-	j.Network().OnFenceReset(func() { s.commands.Harm("its host could not reach etcd, and reset its outside connections") })
+	j.Network().OnFenceReset(func() {
+		s.commands.NoteCut()
+		s.commands.Harm("its host could not reach etcd, and reset its outside connections")
+	})
 	r.processes.SetLevel(s.level)
 	r.processes.SetFreezer(j)
 	r.processes.SetAdmitter(s.admitLargeCall)

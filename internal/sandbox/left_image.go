@@ -85,7 +85,7 @@ func leaveImage(state *State, fromImage bool) time.Time {
 		left = time.Now().UnixNano()
 	}
 	if table := state.Commands; fromImage && table != nil {
-		table.Log, table.LogDropped = nil, 0
+		table.Log, table.LogDropped, table.Unreported = nil, 0, nil
 		for _, c := range table.Commands {
 			c.Entry = nil
 		}

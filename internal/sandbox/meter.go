@@ -110,6 +110,7 @@ func (g *reading) measure(status *health.Status, all waiters) {
 	g.at, g.status, g.look = now, status, look
 	if look.Used > 0 {
 		g.lastRan.Store(int64(time.Since(s.rt.began)))
+		s.Disks.measurePeak()
 	}
 	g.hindered.Add(int64(look.Hindered()))
 

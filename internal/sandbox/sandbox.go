@@ -231,6 +231,7 @@ func (s *Sandbox) Usage() *api.Usage {
 	if d != nil {
 		usage.DiskBytes = uint64(d.Used())
 	}
+	usage.PeakDiskBytes = max(s.Disks.measurePeak(), usage.DiskBytes)
 	if r != nil {
 		group := r.jail.Cgroup()
 		usage.PrivateBytes = r.privateBytes()

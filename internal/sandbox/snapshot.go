@@ -126,17 +126,37 @@ func (cs *captures) snapshotRun(ctx context.Context, r *run, sink pack.Sink) (*C
 	return f.endSnapshot(ctx)
 }
 
+// clocksRan is why a slow snapshot interrupts, if it cannot be hidden.
+const clocksRan = "its clocks ran while it was stopped for a slow snapshot"
+
 // endSnapshot lets the programs go on. Only a wake can put their clocks back, so after a long stop they are parked, if they may have timers.
+// Where a park is not possible, or would reset connections, the stop is reported as a fault.
 func (f *freeze) endSnapshot(ctx context.Context) (*Capture, error) {
 	s := f.sandbox
-	if f.filesTook <= stall.Tolerated || f.pending.NextTimer == process.Never || f.pending.Consumes() || f.run.jail.Network().Connections() > 0 {
+	if time.Since(f.began) <= stall.Tolerated || f.pending.NextTimer == process.Never {
+		f.thaw()
+		return f.write(ctx)
+	}
+	if f.pending.Consumes() || f.run.jail.Network().Connections() > 0 {
+		f.reportSlowStop()
 		f.thaw()
 		return f.write(ctx)
 	}
 	c, err := f.write(ctx)
 	if err != nil || c.untranslated != nil || s.trials.tryPark(ctx, &f.at) != nil || s.ParkTrial() != Restored {
+		f.reportSlowStop()
 		return c, err
 	}
 	defer s.parking.wakeSoon()
 	return f.kill(ctx, c)
+}
+
+// reportSlowStop interrupts the running commands, and marks the background jobs if one of them had something to do meanwhile.
+// It comes before the thaw, so that no command can end unreported.
+func (f *freeze) reportSlowStop() {
+	s := f.sandbox
+	s.stalls.Interrupt(clocksRan)
+	if f.pending.NextTimer < time.Since(f.began) {
+		s.commands.Mark(s.commands.MarksFor(f.began, f.agenda.Sessions, clocksRan))
+	}
 }

@@ -98,12 +98,17 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		}
 	}
 	s := rt.newSandbox(root, manifest, state, opts)
-	if !opts.Child {
-		state.Commands.ChargePause()
+	if opts.Child {
+		state.Commands.ChargeSnapshotAge()
+	} else {
+		state.Commands.ChargePause(len(state.Agenda.GetSessions()) > 0)
 		state.Commands.InterruptForWallClock(state.Agenda.GetWallDeadlines(), time.Now())
 	}
 	own := opts.ID != "" && opts.ID == state.Commands.GetOwner()
 	s.commands = s.newTable(state.Commands, opts.Child && !own)
+	if !opts.Child || own {
+		s.Disks.peak.Store(state.PeakDiskBytes)
+	}
 	s.services = rt.services.NewTable(forServices{s}, s.id, s.spec.Services, state.Requests, opts.Child)
 	if !opts.Child {
 		s.jobs.reviewDisplacement(opts.Displaced)

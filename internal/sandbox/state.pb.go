@@ -51,7 +51,9 @@ type State struct {
 	Grafted     bool `protobuf:"varint,243,opt,name=grafted,proto3" json:"grafted,omitempty"`
 	Unfurnished bool `protobuf:"varint,241,opt,name=unfurnished,proto3" json:"unfurnished,omitempty"`
 	// What its processes have looked up, the oldest first. From level 3.
-	KnownNames    []*KnownName `protobuf:"bytes,150,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
+	KnownNames []*KnownName `protobuf:"bytes,150,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
+	// As in forkyard.v1.Usage. From level 4.
+	PeakDiskBytes uint64 `protobuf:"varint,200,opt,name=peak_disk_bytes,json=peakDiskBytes,proto3" json:"peak_disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *State) GetKnownNames() []*KnownName {
 		return x.KnownNames
 	}
 	return nil
+}
+
+func (x *State) GetPeakDiskBytes() uint64 {
+	if x != nil {
+		return x.PeakDiskBytes
+	}
+	return 0
 }
 
 type KnownName struct {
@@ -457,7 +466,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xb0\x06\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xd9\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -477,7 +486,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\agrafted\x18\xf3\x01 \x01(\bR\agrafted\x12!\n" +
 	"\vunfurnished\x18\xf1\x01 \x01(\bR\vunfurnished\x12=\n" +
 	"\vknown_names\x18\x96\x01 \x03(\v2\x1b.forkyard.sandbox.KnownNameR\n" +
-	"knownNames\x1aB\n" +
+	"knownNames\x12'\n" +
+	"\x0fpeak_disk_bytes\x18\xc8\x01 \x01(\x04R\rpeakDiskBytes\x1aB\n" +
 	"\x14GraftsLeftImageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"9\n" +

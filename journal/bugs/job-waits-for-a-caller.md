@@ -33,6 +33,8 @@ Now our clients leave with `may_return`, which frees a shell's turn and keeps th
 | Mark the session, as for a caller that is cut off | After any cancel on a healthy cluster, a program earns `Interrupted` by printing. |
 | Stop other commands' deadlines | A program buys a minute for them by printing, and their own timers still fire. |
 
+**What is done.** The job's wait is in the `total` of its sandbox's next result, and counts against the [`max_lost`](../max-lost.md) of every command that runs meanwhile (`TestLostTime/CY-12`). The job still waits.
+
 **Cost.** Below level 3 a pause forgets that the caller had cancelled, and takes it for cut off.
 
 **Expected to fail:** `test_a_job_runs_on_once_its_caller_has_read_enough`, with 50 MiB.

@@ -31,4 +31,4 @@ and certificates would be judged by a wrong date. Nor can it be reported: a read
 **A background job that waits for a time on it.** The capture sees that wait. But it is the same call, with the same arguments, as that of jemalloc's idle thread in Redis. What differs is what the program does next.
 So reporting it would be an error that ordinary programs meet at every preemption.
 
-Both marked tests stay. The way round is to count timeouts on the monotonic clock, as Python's `subprocess` and `threading` do, or to use the command's `timeout`.
+Both marked tests stay. The pause is in the `total` of the next result, and a command with [`max_lost`](../max-lost.md) is `Interrupted` by it. Otherwise the way round is to count timeouts on the monotonic clock, as Python's `subprocess` and `threading` do, or to use the command's `timeout`.

@@ -59,6 +59,10 @@ const (
 	Retries     = "retries"
 	Collections = "collections"
 	CPUSeconds  = "host_cpu_seconds"
+
+	// Grades counts the grading commands, and GradesWithinBound those that lost no more time than the default bound for grading allows.
+	Grades            = "grades"
+	GradesWithinBound = "grades_within_max_lost"
 )
 
 // Group is the outcome of one group that counts.

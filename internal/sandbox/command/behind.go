@@ -102,6 +102,7 @@ func (t *Table) NoteCopiesDropped(sessions iter.Seq[uint32], began time.Time) {
 // NoteResent is for the time that a request to a service has lost. That sets nothing back, or no agent that ticks could be paused.
 // Only a command that a timer then ends is interrupted.
 func (t *Table) NoteResent(lost time.Duration) {
+	t.resent.Store(&resend{atNs: t.now(), lost: lost})
 	if lost > stall.Tolerated {
 		t.late.resentNs.Store(t.now())
 		t.late.caughtUpNs.Store(max(t.late.caughtUpNs.Load(), t.now()+int64(lost+stall.CatchUp*(lost-stall.Tolerated))))

@@ -241,7 +241,7 @@ func (t *Table) started(c *command, r *reader) *api.ExecEvent {
 	started.Gone = r.offsets[0] < c.outputs[0].kept.Start() || r.offsets[1] < c.outputs[1].kept.Start()
 	started.Unsent = len(c.readers) > 0 && c.unsent(&c.outputs[0])+c.unsent(&c.outputs[1]) > 0
 	if started.Stalled = proto.CloneOf(c.Exit.GetStalled()); c.Exit == nil {
-		started.Stalled = c.stalled()
+		started.Stalled = t.stalledLocked(c)
 	}
 	return &api.ExecEvent{Event: &api.ExecEvent_Started{Started: started}}
 }
@@ -306,9 +306,10 @@ func (t *Table) sendOutputLocked(c *command, r *reader, i int, end uint64, send 
 
 func (t *Table) sendEndLocked(c *command, r *reader, send func(*api.ExecEvent) error) error {
 	c.ToldNs = t.now()
+	t.noteReportedLocked(c)
 	t.setMarksLocked(slices.DeleteFunc(t.marks, c.hasTold))
 	exit, failure := proto.CloneOf(c.Exit), c.Failure
-	exit.WantedInput = c.wantedInput
+	exit.WantedInput, exit.EndingUs = c.wantedInput, c.endingUs
 	if failure == nil && r.cut {
 		failure = api.FailureOf(api.Errorf(api.LimitExceeded,
 			"command %s ended with exit code %d, but the start of its output is gone: only the last 8 MiB are kept until somebody attaches", c.Info.Command, exit.Code))

@@ -93,6 +93,13 @@ func (c *command) stalled() *api.Stalled {
 	for cause, us := range causeFields(stalled) {
 		*us = lost.By[cause].Microseconds()
 	}
+	// A command may wait for a job, so what holds only that job up counts too.
+	withJobs := c.Stalled.GetSinceStartUs()
+	if c.account != nil {
+		withJobs += c.account.AnyCommandHeld().Microseconds()
+	}
+	stalled.SinceStartUs = max(lost.Excused().Microseconds(), withJobs)
+	stalled.ConnectionCut = c.Stalled.GetConnectionCut()
 	return stalled
 }
 
@@ -117,18 +124,6 @@ func causeFields(s *api.Stalled) map[stall.Cause]*int64 {
 	return map[stall.Cause]*int64{
 		stall.Fence: &s.FenceUs, stall.Store: &s.StoreUs, stall.Own: &s.OwnUs,
 		stall.Host: &s.HostUs, stall.Pause: &s.PauseUs, stall.Queue: &s.QueueUs, stall.CPU: &s.CpuUs,
-	}
-}
-
-// ChargePause adds the time since a pause captured the table to what its running commands have lost.
-func (saved *CommandTable) ChargePause() {
-	// Two hosts' clocks are compared, so this is for the report only. No deadline depends on it.
-	paused := max(0, time.Since(time.Unix(0, saved.GetSavedAtUnixNs()))).Truncate(time.Microsecond)
-	for _, c := range saved.GetCommands() {
-		if c.Exit == nil && c.Stalled != nil {
-			c.Stalled.PauseUs += paused.Microseconds()
-			c.PausedNs += int64(paused)
-		}
 	}
 }
 

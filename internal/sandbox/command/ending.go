@@ -330,12 +330,16 @@ func (t *Table) endLocked(c *command) {
 	t.reviewAlarmsLocked(c)
 	c.reviewInput()
 	c.wantedInput = c.hasLongWantedInput()
-	c.Exit.Stalled = c.stalled()
+	c.endingUs = new(max(t.now()-c.EndedNs, 0) / 1000)
+	c.covers = t.lossesLocked()
+	c.Exit.Stalled = t.stalledLocked(c)
 	c.reviewWallClock(c.Exit.Stalled, time.Now())
 	if len(t.marks) > 0 {
 		interrupt(c.Exit.Stalled, jobHarmed+t.marks[0].Reason)
 	}
+	c.applyBound()
 	c.stopTiming()
+	t.applyWeightLocked()
 	c.Exit.OomKills = t.killsDuring(c)
 	// With any other code the victim was some other process, or the command got over its death.
 	if c.Failure == nil && c.Exit.OomKills > 0 && c.Exit.Code == killedCode {
@@ -350,7 +354,7 @@ func (t *Table) endLocked(c *command) {
 	}
 	c.filtered = false
 	if c.Entry != nil {
-		t.log.add(c.logEntry())
+		t.logEndLocked(c)
 		c.Entry = nil
 	}
 	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty, Tag: c.dockerTag()}

@@ -31,6 +31,9 @@ var shells = []string{"/bin/bash", "/usr/bin/bash", "/usr/local/bin/bash", "/bin
 // Exec starts a command, unless its key has started one, and sends its events.
 // Ending ctx leaves the command running.
 func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.ExecEvent) error) error {
+	if err := checkBound(req); err != nil {
+		return err
+	}
 	return t.Sandbox.Call(ctx, func(ctx context.Context) error {
 		id := req.Target.GetKey()
 		if id == "" {
@@ -61,6 +64,7 @@ func (t *Table) Exec(ctx context.Context, req *api.ExecRequest, send func(*api.E
 		if err := t.checkRequest(c, req); err != nil {
 			return err
 		}
+		t.rebind(c, req)
 		if req.CheckKey {
 			send = t.withFed(send)
 		}

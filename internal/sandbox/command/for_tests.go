@@ -35,7 +35,7 @@ func (t *Table) Peek(id string) (state *CommandState, used time.Duration) {
 	state = proto.CloneOf(c.CommandState)
 	state.Awaited = time.Now().Before(c.awaited)
 	if c.Exit == nil {
-		state.Stalled, used = c.stalled(), t.usedLocked(c)
+		state.Stalled, used = t.stalledLocked(c), t.usedLocked(c)
 	}
 	return state, used
 }

@@ -105,6 +105,7 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 	saved = &CommandTable{
 		Owner: t.ID, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks), OwedNs: int64(t.debt.left(t.now())),
+		SavedAtUnixNs: time.Now().UnixNano(), Unreported: t.unreportedLocked(),
 	}
 	saved.OomKills, saved.RefusedForks = t.limitsMetLocked()
 	var unfollowed []savedPart
@@ -120,7 +121,6 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 		if c.Exit == nil {
 			state.Stalled = c.stalledToSave()
 			state.EarlierOomKills = t.killsDuring(c)
-			saved.SavedAtUnixNs = time.Now().UnixNano()
 		}
 		if unfed := c.unfed(); unfed > 0 {
 			parts = append(parts, savedPart{buffer: c.pending, worthFrom: c.fed, end: c.pending.End(), put: func(data []byte) {
@@ -220,6 +220,7 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 		}
 		t.serveLocked(c)
 	}
+	t.applyWeightLocked()
 	t.tidyLocked()
 	t.mu.Unlock()
 	t.StartPipes()

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // The command log is for a person who asks why a rollout went as it did. It is part of the
@@ -123,6 +124,16 @@ func (t *Table) logFailedStart(entry *api.LogEntry, err error) {
 	entry.Error = shorten(api.FailureOf(err).Message)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.log.add(entry)
+}
+
+// logEndLocked records a command that has ended. The log is saved as it is, so it has only the fields of the sandbox's level.
+func (t *Table) logEndLocked(c *command) {
+	entry := c.logEntry()
+	if t.Level < level.Four {
+		entry.Exit = proto.CloneOf(entry.Exit)
+		forgetTotals(entry.Exit.Stalled)
+	}
 	t.log.add(entry)
 }
 

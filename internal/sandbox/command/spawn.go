@@ -80,7 +80,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	c := t.newCommand(&CommandState{
 		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: tag, Pty: req.Pty != nil},
 		Entry: entry, Keyed: true, Background: req.Background, Followed: !req.Background, Awaited: true,
-		MaxOutput: maxOutputOf(req), Keep: req.Keep, Request: requestHash(req),
+		MaxOutput: maxOutputOf(req), Keep: req.Keep, Request: requestHash(req), Bound: boundOf(req),
 		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
 	t.mu.Lock()

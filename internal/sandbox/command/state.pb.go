@@ -39,14 +39,16 @@ type CommandTable struct {
 	Marks    []*Mark `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
 	// How long its jobs have stood still unknown to their caller, and have yet to make up.
 	OwedNs int64 `protobuf:"varint,50,opt,name=owed_ns,json=owedNs,proto3" json:"owed_ns,omitempty"`
-	// The wall clock at the capture, if a command was running. It tells how long a pause was.
+	// The wall clock at the capture, which tells how long a pause was. Up to 0.2.0 it is set only if a command was running.
 	SavedAtUnixNs int64 `protobuf:"varint,20,opt,name=saved_at_unix_ns,json=savedAtUnixNs,proto3" json:"saved_at_unix_ns,omitempty"`
 	// The encoded entries of a forkyard.v1.CommandLog, and how many have been dropped.
 	Log        []byte `protobuf:"bytes,60,opt,name=log,proto3" json:"log,omitempty"`
 	LogDropped uint64 `protobuf:"varint,61,opt,name=log_dropped,json=logDropped,proto3" json:"log_dropped,omitempty"`
 	// From level 3 on, as in forkyard.v1.Usage.
-	OomKills      uint64 `protobuf:"varint,180,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
-	RefusedForks  uint64 `protobuf:"varint,181,opt,name=refused_forks,json=refusedForks,proto3" json:"refused_forks,omitempty"`
+	OomKills     uint64 `protobuf:"varint,180,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
+	RefusedForks uint64 `protobuf:"varint,181,opt,name=refused_forks,json=refusedForks,proto3" json:"refused_forks,omitempty"`
+	// From level 4 on.
+	Unreported    *Unreported `protobuf:"bytes,200,opt,name=unreported,proto3" json:"unreported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,119 @@ func (x *CommandTable) GetRefusedForks() uint64 {
 	return 0
 }
 
+func (x *CommandTable) GetUnreported() *Unreported {
+	if x != nil {
+		return x.Unreported
+	}
+	return nil
+}
+
+// Unreported is what the platform has taken from a sandbox since the last result that a caller was sent.
+type Unreported struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LostUs        int64                  `protobuf:"varint,1,opt,name=lost_us,json=lostUs,proto3" json:"lost_us,omitempty"`
+	ConnectionCut bool                   `protobuf:"varint,2,opt,name=connection_cut,json=connectionCut,proto3" json:"connection_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unreported) Reset() {
+	*x = Unreported{}
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unreported) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unreported) ProtoMessage() {}
+
+func (x *Unreported) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unreported.ProtoReflect.Descriptor instead.
+func (*Unreported) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Unreported) GetLostUs() int64 {
+	if x != nil {
+		return x.LostUs
+	}
+	return 0
+}
+
+func (x *Unreported) GetConnectionCut() bool {
+	if x != nil {
+		return x.ConnectionCut
+	}
+	return false
+}
+
+// A Bound is as in forkyard.v1.ExecRequest.
+type Bound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxLostUs     int64                  `protobuf:"varint,1,opt,name=max_lost_us,json=maxLostUs,proto3" json:"max_lost_us,omitempty"`
+	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bound) Reset() {
+	*x = Bound{}
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bound) ProtoMessage() {}
+
+func (x *Bound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bound.ProtoReflect.Descriptor instead.
+func (*Bound) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bound) GetMaxLostUs() int64 {
+	if x != nil {
+		return x.MaxLostUs
+	}
+	return 0
+}
+
+func (x *Bound) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 type CommandState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Info  *api.CommandInfo       `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
@@ -212,14 +327,17 @@ type CommandState struct {
 	// From level 3 on, three numbers for each change from one output to the other: how long both were, and which was last written.
 	Turns []uint64 `protobuf:"varint,180,rep,packed,name=turns,proto3" json:"turns,omitempty"`
 	// Its last caller has gone on purpose, but may come back. Saved from level 3 on.
-	MayReturn     bool `protobuf:"varint,190,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	MayReturn bool `protobuf:"varint,190,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	// From level 4 on: its bound on lost time, and the highest InputRequest.delayed_us that it has been charged.
+	Bound         *Bound `protobuf:"bytes,200,opt,name=bound,proto3" json:"bound,omitempty"`
+	InputDelayUs  int64  `protobuf:"varint,201,opt,name=input_delay_us,json=inputDelayUs,proto3" json:"input_delay_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandState) Reset() {
 	*x = CommandState{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +349,7 @@ func (x *CommandState) String() string {
 func (*CommandState) ProtoMessage() {}
 
 func (x *CommandState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +362,7 @@ func (x *CommandState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandState.ProtoReflect.Descriptor instead.
 func (*CommandState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommandState) GetInfo() *api.CommandInfo {
@@ -422,6 +540,20 @@ func (x *CommandState) GetMayReturn() bool {
 	return false
 }
 
+func (x *CommandState) GetBound() *Bound {
+	if x != nil {
+		return x.Bound
+	}
+	return nil
+}
+
+func (x *CommandState) GetInputDelayUs() int64 {
+	if x != nil {
+		return x.InputDelayUs
+	}
+	return 0
+}
+
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As wait(2) gives it.
@@ -437,7 +569,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +581,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +594,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ending) GetStatus() uint32 {
@@ -513,7 +645,7 @@ type OutputState struct {
 
 func (x *OutputState) Reset() {
 	*x = OutputState{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +657,7 @@ func (x *OutputState) String() string {
 func (*OutputState) ProtoMessage() {}
 
 func (x *OutputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +670,7 @@ func (x *OutputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputState.ProtoReflect.Descriptor instead.
 func (*OutputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OutputState) GetStream() uint64 {
@@ -604,7 +736,7 @@ type InputState struct {
 
 func (x *InputState) Reset() {
 	*x = InputState{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +748,7 @@ func (x *InputState) String() string {
 func (*InputState) ProtoMessage() {}
 
 func (x *InputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +761,7 @@ func (x *InputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputState.ProtoReflect.Descriptor instead.
 func (*InputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InputState) GetStream() uint64 {
@@ -674,7 +806,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +818,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +831,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mark) GetSession() uint32 {
@@ -727,7 +859,7 @@ var File_internal_sandbox_command_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xb5\x03\n" +
+	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xf4\x03\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -744,7 +876,17 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\vlog_dropped\x18= \x01(\x04R\n" +
 	"logDropped\x12\x1c\n" +
 	"\toom_kills\x18\xb4\x01 \x01(\x04R\boomKills\x12$\n" +
-	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\"\xbc\a\n" +
+	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\x12=\n" +
+	"\n" +
+	"unreported\x18\xc8\x01 \x01(\v2\x1c.forkyard.sandbox.UnreportedR\n" +
+	"unreported\"L\n" +
+	"\n" +
+	"Unreported\x12\x17\n" +
+	"\alost_us\x18\x01 \x01(\x03R\x06lostUs\x12%\n" +
+	"\x0econnection_cut\x18\x02 \x01(\bR\rconnectionCut\"=\n" +
+	"\x05Bound\x12\x1e\n" +
+	"\vmax_lost_us\x18\x01 \x01(\x03R\tmaxLostUs\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\x93\b\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -777,7 +919,9 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x16shortened_wait_unix_ns\x18\xaa\x01 \x01(\x03R\x13shortenedWaitUnixNs\x12\x15\n" +
 	"\x05turns\x18\xb4\x01 \x03(\x04R\x05turns\x12\x1e\n" +
 	"\n" +
-	"may_return\x18\xbe\x01 \x01(\bR\tmayReturn\"s\n" +
+	"may_return\x18\xbe\x01 \x01(\bR\tmayReturn\x12.\n" +
+	"\x05bound\x18\xc8\x01 \x01(\v2\x17.forkyard.sandbox.BoundR\x05bound\x12%\n" +
+	"\x0einput_delay_us\x18\xc9\x01 \x01(\x03R\finputDelayUs\"s\n" +
 	"\x06Ending\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
 	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\x12\x16\n" +
@@ -815,39 +959,43 @@ func file_internal_sandbox_command_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_command_state_proto_rawDescData
 }
 
-var file_internal_sandbox_command_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_sandbox_command_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_sandbox_command_state_proto_goTypes = []any{
 	(*CommandTable)(nil),    // 0: forkyard.sandbox.CommandTable
-	(*CommandState)(nil),    // 1: forkyard.sandbox.CommandState
-	(*Ending)(nil),          // 2: forkyard.sandbox.Ending
-	(*OutputState)(nil),     // 3: forkyard.sandbox.OutputState
-	(*InputState)(nil),      // 4: forkyard.sandbox.InputState
-	(*Mark)(nil),            // 5: forkyard.sandbox.Mark
-	(*api.CommandInfo)(nil), // 6: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),        // 7: forkyard.v1.Exit
-	(*api.Failure)(nil),     // 8: forkyard.v1.Failure
-	(*api.Stalled)(nil),     // 9: forkyard.v1.Stalled
-	(*api.LogEntry)(nil),    // 10: forkyard.v1.LogEntry
-	(*api.Keep)(nil),        // 11: forkyard.v1.Keep
+	(*Unreported)(nil),      // 1: forkyard.sandbox.Unreported
+	(*Bound)(nil),           // 2: forkyard.sandbox.Bound
+	(*CommandState)(nil),    // 3: forkyard.sandbox.CommandState
+	(*Ending)(nil),          // 4: forkyard.sandbox.Ending
+	(*OutputState)(nil),     // 5: forkyard.sandbox.OutputState
+	(*InputState)(nil),      // 6: forkyard.sandbox.InputState
+	(*Mark)(nil),            // 7: forkyard.sandbox.Mark
+	(*api.CommandInfo)(nil), // 8: forkyard.v1.CommandInfo
+	(*api.Exit)(nil),        // 9: forkyard.v1.Exit
+	(*api.Failure)(nil),     // 10: forkyard.v1.Failure
+	(*api.Stalled)(nil),     // 11: forkyard.v1.Stalled
+	(*api.LogEntry)(nil),    // 12: forkyard.v1.LogEntry
+	(*api.Keep)(nil),        // 13: forkyard.v1.Keep
 }
 var file_internal_sandbox_command_state_proto_depIdxs = []int32{
-	1,  // 0: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	5,  // 1: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
-	6,  // 2: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	3,  // 3: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	3,  // 4: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	4,  // 5: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	7,  // 6: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	8,  // 7: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	9,  // 8: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	2,  // 9: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
-	10, // 10: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	11, // 11: forkyard.sandbox.CommandState.keep:type_name -> forkyard.v1.Keep
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
+	7,  // 1: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
+	1,  // 2: forkyard.sandbox.CommandTable.unreported:type_name -> forkyard.sandbox.Unreported
+	8,  // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	5,  // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	5,  // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	6,  // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	9,  // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	10, // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	11, // 9: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
+	4,  // 10: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
+	12, // 11: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
+	13, // 12: forkyard.sandbox.CommandState.keep:type_name -> forkyard.v1.Keep
+	2,  // 13: forkyard.sandbox.CommandState.bound:type_name -> forkyard.sandbox.Bound
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_command_state_proto_init() }
@@ -861,7 +1009,7 @@ func file_internal_sandbox_command_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_command_state_proto_rawDesc), len(file_internal_sandbox_command_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,8 @@ type Table struct {
 	Config
 	host *Host
 	late lateWork
+	// resent is the last time that a request to a service was sent again.
+	resent atomic.Pointer[resend]
 	// waitingBodies is its part of the Host's.
 	waitingBodies atomic.Int64
 	// turns and loosening are for inTurn.
@@ -55,6 +57,8 @@ type Table struct {
 	run        *Run    // nil when parked
 	forks      forkCounts
 	debt       debt
+	// earlier has the sandbox's losses that Stalls does not count, and reported those of all its losses that callers have been told.
+	earlier, reported losses
 	// told has when each file call was last told of marks, and is not saved.
 	told map[uint64]telling
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.
@@ -120,6 +124,9 @@ type command struct {
 	// inputPipe is the inode of its input, if that has been closed.
 	inputPipe uint64
 	forgotten bool
+	// Once it has ended on this host: covers is the sandbox's losses until then, and endingUs is as in api.Exit.
+	covers   losses
+	endingUs *int64
 }
 
 // newCommand moves state's input and output to the spool, and so may wait for the disk.
@@ -157,6 +164,7 @@ func (c *command) open() bool { return c.Exit == nil || c.Stdout.Stream != 0 || 
 func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
+	t.earlier = saved.GetUnreported().losses()
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
@@ -166,6 +174,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 		t.keys = saved.KeysFor(cfg.ID)
 	}
 	for _, state := range saved.GetCommands() {
+		restoreTotals(state.Exit.GetStalled())
 		state.Keyed = state.Keyed && !child
 		left := state.Awaited && !state.Followed && !state.Background
 		state.Followed = state.Followed || !state.Background && !left
@@ -321,6 +330,7 @@ func (t *Table) add(c *command) {
 	}
 	t.list = append(t.list, c)
 	t.serveLocked(c)
+	t.applyWeightLocked()
 }
 
 // serveLocked starts moving a command's bytes, and watching its deadline.

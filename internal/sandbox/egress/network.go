@@ -94,8 +94,9 @@ type Network struct {
 	relay       *relay // nil without egress
 	connections atomic.Int32
 	dooms       atomic.Int32
-	// joined counts the connections that the relay is carrying.
+	// joined counts the connections that the relay is carrying, and inbound those that Dial has made.
 	joined   atomic.Int32
+	inbound  atomic.Int32
 	onFenced atomic.Pointer[func()]
 }
 
@@ -112,6 +113,9 @@ func (n *Network) Outbound() int { return int(n.joined.Load()) }
 
 // OnFenceReset has tell called before one of those is reset for a fence. It must not wait.
 func (n *Network) OnFenceReset(tell func()) { n.onFenced.Store(&tell) }
+
+// Inbound counts the open connections that Dial has made.
+func (n *Network) Inbound() int { return int(n.inbound.Load()) }
 
 func (n *Network) tellFenceReset() {
 	if tell := n.onFenced.Load(); tell != nil {
@@ -159,9 +163,14 @@ func (n *Network) Dial(ctx context.Context, port uint16) (net.Conn, error) {
 		uncount()
 		return nil, err
 	}
-	stop := context.AfterFunc(n.life, func() { reset(conn); uncount() })
+	n.inbound.Add(1)
+	closed := sync.OnceFunc(func() {
+		n.inbound.Add(-1)
+		uncount()
+	})
+	stop := context.AfterFunc(n.life, func() { reset(conn); closed() })
 	dooms := n.dooms.Load()
-	return &dialed{TCPConn: conn.(*net.TCPConn), forget: func() { stop(); uncount() }, doomed: func() bool { return n.dooms.Load() != dooms }}, nil
+	return &dialed{TCPConn: conn.(*net.TCPConn), forget: func() { stop(); closed() }, doomed: func() bool { return n.dooms.Load() != dooms }}, nil
 }
 
 // Doom says that the jail's programs are about to be killed. The kernel closes their sockets as if they had finished.

@@ -26,6 +26,9 @@ const (
 
 const throttledCores = 0.02
 
+// raisedWeight multiplies a jail's weight during RaiseWeight. It takes the usual weight to the highest that cgroup v2 has.
+const raisedWeight = 100
+
 // QuotasAreSafe reports whether Throttled has its quota. Before Linux 6.18 a thread that has used up
 // a quota stops with whatever locks it holds. Nothing but the version shows that.
 func QuotasAreSafe() bool {
@@ -39,6 +42,13 @@ func (j *Jail) SetPriority(priority Priority) {
 	go j.changeFreezer(func(*freezer) {})
 }
 
+// RaiseWeight puts the jail ahead of its siblings, or takes that back. It outranks Background, but not Throttled. It never waits.
+func (j *Jail) RaiseWeight(on bool) {
+	if j.freezer.raise.Swap(on) != on {
+		go j.changeFreezer(func(*freezer) {})
+	}
+}
+
 // Priority returns what SetPriority has asked for.
 func (j *Jail) Priority() Priority { return Priority(j.freezer.priority.Load()) }
 
@@ -49,15 +59,20 @@ func (j *Jail) applyPriorityLocked() {
 	if s.spared > 0 || s.frozen { // restarting calls at a thaw needs its threads to run at once
 		priority = Normal
 	}
-	if priority == s.applied {
+	raised := s.raise.Load() && priority != Throttled
+	weight := cmp.Or(s.weight, 100)
+	if raised {
+		priority, weight = Normal, weight*raisedWeight
+	}
+	if priority == s.applied && raised == s.raised {
 		return
 	}
 	var cores float64
 	if priority == Throttled && QuotasAreSafe() {
 		cores = throttledCores
 	}
-	s.applied = priority
-	if errors.Join(j.group.SetCPUIdle(priority != Normal, cmp.Or(s.weight, 100)), j.factory.quotas.set(j.group, cores)) != nil {
+	s.applied, s.raised = priority, raised
+	if errors.Join(j.group.SetCPUIdle(priority != Normal, weight), j.factory.quotas.set(j.group, cores)) != nil {
 		s.applied = unsettled
 	}
 }

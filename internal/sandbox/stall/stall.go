@@ -2,8 +2,8 @@
 //
 // Whatever holds a sandbox up on purpose says so with Begin, on the sandbox's Meter or on the
 // host's Tracker. Every other wait is found by looking at its threads, and judged by Judge.
-// Each running command has an Account, which is charged for both. A Meter keeps one more for
-// itself, to tell afterwards whether a fault has held the sandbox up.
+// Each running command has an Account, which is charged for both. A Meter keeps two more: one tells afterwards
+// whether a fault has held the sandbox up, and the other adds up all that the sandbox has lost.
 //
 // Its one clock is that of package time, which tests set with testing/synctest.
 //
@@ -210,7 +210,7 @@ func (t *Tracker) Stalled(limit time.Duration) (reason string) {
 	defer t.mu.Unlock()
 	for a := range t.accounts {
 		h := a.meter.holdLocked(now)
-		if a != a.meter.own && h.cause.isFault() && a.stretch+now.Sub(a.through) > limit && (reason == "" || h.reason < reason) {
+		if a != a.meter.own && a != a.meter.total && h.cause.isFault() && a.stretch+now.Sub(a.through) > limit && (reason == "" || h.reason < reason) {
 			reason = h.reason
 		}
 	}
@@ -220,8 +220,8 @@ func (t *Tracker) Stalled(limit time.Duration) (reason string) {
 // A Meter takes the holds of one sandbox.
 type Meter struct {
 	scope
-	// own is open for as long as the Meter is.
-	own *Account
+	// These are open for as long as the Meter is. Unlike own, total is also charged for the holds on single commands.
+	own, total *Account
 	// outage is the one that it waited for at its last look, which was at lookedAt.
 	outage   Outage
 	lookedAt time.Time
@@ -230,12 +230,18 @@ type Meter struct {
 // NewMeter returns the Meter of a new sandbox.
 func (t *Tracker) NewMeter() *Meter {
 	m := &Meter{scope: scope{tracker: t, accounts: map[*Account]struct{}{}}}
-	m.own = m.Open(Lost{})
+	m.own, m.total = m.Open(Lost{}), m.Open(Lost{})
 	return m
 }
 
 // Close is for a sandbox that has ended.
-func (m *Meter) Close() { m.own.Close() }
+func (m *Meter) Close() {
+	m.own.Close()
+	m.total.Close()
+}
+
+// Total returns for how long the sandbox, or any one of its commands, has been held up on this host, except by its own doing.
+func (m *Meter) Total() time.Duration { return m.total.Lost().Excused() }
 
 // FaultSince returns the reason of the last fault that has held the sandbox up since then, however briefly, or "".
 func (m *Meter) FaultSince(since time.Time) string { return m.own.preview().lastFault.since(since) }
@@ -379,7 +385,7 @@ func (m *Meter) Charging() bool { return m.Commands() > 0 }
 func (m *Meter) Commands() int {
 	m.tracker.lock()
 	defer m.tracker.mu.Unlock()
-	return max(len(m.accounts)-1, 0)
+	return max(len(m.accounts)-2, 0) // less own and total
 }
 
 func (m *Meter) inForceLocked(more ...*hold) hold {
@@ -410,6 +416,8 @@ type Account struct {
 	stoodStill                  time.Time // for TakeStandstill
 	// holds are on this command alone.
 	holds []*hold
+	// held is for how long it has had any of those, as of through. heldAtOpen is that of the Meter's total when it was opened.
+	held, heldAtOpen time.Duration
 }
 
 // A fault is remembered by its reason, and by when it was last in force.
@@ -427,15 +435,45 @@ func (f fault) since(t time.Time) string {
 
 // Begin reports that this command alone is held up, until end is called.
 func (a *Account) Begin(cause Cause, reason string) (end func()) {
-	h, tracker := &hold{cause, reason}, a.meter.tracker
-	a.chargeLocked(tracker.lock())
-	defer tracker.mu.Unlock()
-	a.holds = append(a.holds, h)
+	h := &hold{cause, reason}
+	a.changeHolds(func(holds []*hold) []*hold { return append(holds, h) })
 	return func() {
-		a.chargeLocked(tracker.lock())
-		defer tracker.mu.Unlock()
-		a.holds = slices.DeleteFunc(a.holds, func(other *hold) bool { return other == h })
+		a.changeHolds(func(holds []*hold) []*hold {
+			return slices.DeleteFunc(holds, func(other *hold) bool { return other == h })
+		})
 	}
+}
+
+// changeHolds changes the holds on this command, and on its sandbox's total.
+func (a *Account) changeHolds(change func([]*hold) []*hold) {
+	now := a.meter.tracker.lock()
+	defer a.meter.tracker.mu.Unlock()
+	for _, charged := range []*Account{a, a.meter.total} {
+		charged.chargeLocked(now)
+		charged.holds = change(charged.holds)
+	}
+}
+
+// AddDelay charges the command for time that its input has spent on the way, which only its caller could measure.
+func (a *Account) AddDelay(delay time.Duration) {
+	a.meter.tracker.lock()
+	defer a.meter.tracker.mu.Unlock()
+	a.lost.By[Host] += delay
+	a.meter.total.lost.By[Host] += delay
+}
+
+// AnyCommandHeld returns for how long, since the account was opened, some command of the sandbox has been held up by Account.Begin.
+func (a *Account) AnyCommandHeld() time.Duration {
+	now := a.meter.tracker.lock()
+	defer a.meter.tracker.mu.Unlock()
+	return a.meter.total.heldUntilLocked(now) - a.heldAtOpen
+}
+
+func (a *Account) heldUntilLocked(until time.Time) time.Duration {
+	if len(a.holds) == 0 {
+		return a.held
+	}
+	return a.held + until.Sub(a.through)
 }
 
 // Open starts to charge a command, which may have lost time on another host before.
@@ -443,6 +481,9 @@ func (m *Meter) Open(before Lost) *Account {
 	now := m.tracker.lock()
 	defer m.tracker.mu.Unlock()
 	a := &Account{meter: m, lost: before, through: now}
+	if m.total != nil {
+		a.heldAtOpen = m.total.heldUntilLocked(now)
+	}
 	m.accounts[a] = struct{}{}
 	m.tracker.accounts[a] = struct{}{}
 	return a
@@ -491,7 +532,7 @@ func (a *Account) chargeLocked(until time.Time) {
 	if h.cause != none {
 		a.lost.By[h.cause.chargedAs()] += max(until.Sub(latest(a.through, a.paidUntil)), 0)
 	}
-	a.through = until
+	a.held, a.through = a.heldUntilLocked(until), until
 	if h.cause.addsUp() {
 		a.arrears += elapsed
 	} else {

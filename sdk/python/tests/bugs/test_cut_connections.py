@@ -52,8 +52,8 @@ def test_a_connection_that_dies_with_its_gateway_is_not_scored(cluster, how):
         expect("after its gateway's death", verdict(box.command(command).wait), "excused")
 
 
-@pytest.mark.bug("SD-19", r"after a pause: (?s:.*)\[exit 1\]")
 def test_a_connection_that_a_pause_has_cut_is_not_scored(cluster):
+    """SD-19."""
     box = cluster.start().create("base")
     command = begin(box, SERVER + "peer.sendall(b'hello'); assert peer.recv(9)")
     with box.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:

@@ -49,18 +49,14 @@ threading.Thread(target=wait).start(); time.sleep(4); os.system("true"); time.sl
     same_after_a_fork(yard, program, "due")
 
 
-@pytest.mark.bug("US-2", "beside a snapshot: timed out", sometimes=True)
-@pytest.mark.parametrize("connected", [False, True])
-def test_a_long_snapshot_does_not_use_up_a_timeout(yard, connected):
-    """Without a connection it is fixed, but only an idle machine keeps that timeout."""
+def test_a_long_snapshot_does_not_use_up_a_timeout(yard):
+    """US-2. TestASlowSnapshotUsesUpNoTimeout has the case without a connection, with a limit that a busy host keeps."""
     tests = "until [ -e /done ]; do timeout 1.5 sh -c 'sleep .1; sleep .1' || { echo timed out; exit; }; done"
     with yard.create("base") as box:
         verdict(box.exec, "mkdir /r; cd /r; seq 70000 | xargs mkdir; for n in $(seq 70000); do echo $n >$n/f; done")
         command = box.start(tests)
         box.exec("python3 -m http.server &>/dev/null & until curl -s localhost:8000; do sleep 0.1; done")
-        with box.forward(8000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
-            if not connected:
-                connection.close()
+        with box.forward(8000) as port, socket.create_connection(("127.0.0.1", port.port), 30):
             box.exec("sleep 1")
             box.snapshot()
         box.write("/done", "")
