@@ -10,8 +10,9 @@ SCRIPT = ROOT / "test" / "clustertest" / "prepared.sh"
 
 
 @contextlib.contextmanager
-def prepared(directory, *flags):
+def prepared(directory, *flags, binary=BINARY):
     """Fills a new directory for `forkyard up` with those flags. At its end, fails if the shared packs have changed."""
-    subprocess.run([SCRIPT, "copy", BINARY, directory, *flags], check=True)
+    if binary == BINARY:  # another build founds its own cluster
+        subprocess.run([SCRIPT, "copy", BINARY, directory, *flags], check=True)
     yield
     subprocess.run([SCRIPT, "check", BINARY], check=True)

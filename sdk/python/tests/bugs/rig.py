@@ -235,7 +235,7 @@ class Cluster:
         sizes = ["--hosts", str(hosts), "--host-memory", memory, "--host-cache", "256MiB"]
         env = self.dir / "env"
         env.unlink(missing_ok=True)
-        self.cleanup.enter_context(prepared(self.dir, *flags))
+        self.cleanup.enter_context(prepared(self.dir, *flags, binary=BINARY))
         self.up = subprocess.Popen([BINARY, "up", "--dir", self.dir, "--listen", "127.0.0.1:0", *sizes, *flags])
         self.cleanup.callback(self._kill, self.up)
         until(lambda: env.exists() or self.up.poll() is not None, "the cluster", 600, 0.05)
