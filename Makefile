@@ -25,7 +25,7 @@ TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-no
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-changed test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm soak model lint lint-providers generate clean linter minio venv npm run-deps test-deps
+.PHONY: build release stock upgrade quick test test-changed stress record test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm soak model lint lint-providers generate clean linter minio venv npm run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -46,6 +46,16 @@ test:
 SINCE ?= main
 test-changed:
 	$(LANES) -since '$(SINCE)' all
+
+# The tests that are new or changed since SINCE, TIMES times each, on crowded cores. With RUN, those of that name instead.
+TIMES ?= 20
+stress:
+	$(LANES) -stress $(TIMES) $(if $(RUN),,-since '$(SINCE)') $(or $(SUITES),all)
+
+# Replaces the record by which tests are scheduled with what a whole run of CI has printed to LOG.
+record:
+	grep '^cost ' '$(LOG)' | cut -c6- >.cache/durations.txt
+	mv .cache/durations.txt test/lanes/durations.txt
 
 test-go:
 	$(LANES) sandbox process kernel cli units e2e attack programs bugs

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -21,21 +20,22 @@ type lane struct {
 	name  string
 	suite *suite
 	tests []test
-	// expected is in seconds.
-	expected int
+	kind  kind
+	// expected is in seconds, and use is the part of its cores that it keeps busy.
+	expected, use float64
 }
 
 // grace is how long a process that is told to stop has to print its state and to remove its clusters.
 const grace = time.Minute
 
 var (
-	goVerdict     = regexp.MustCompile(`(?m)^--- (?:PASS|FAIL): (\S+) \(([0-9.]+)s\)`)
-	pythonTimings = regexp.MustCompile(`(?m)^([0-9.]+)s (?:setup|call|teardown) +(.+)$`)
+	goVerdict     = regexp.MustCompile(`(?m)^ *--- (?:PASS|FAIL): (\S+) \([0-9.]+s\)`)
+	pythonTimings = regexp.MustCompile(`(?m)^[0-9.]+s (?:setup|call|teardown) +(.+)$`)
 )
 
 // run runs every test, also after one has failed.
 func (l *lane) run(ctx context.Context, cores []int) result {
-	r := result{name: l.name, cores: len(cores), tests: len(l.tests), seconds: map[string]float64{}}
+	r := result{name: l.name, cores: coreList(cores), tests: len(l.tests), costs: map[test]cost{}}
 	r.finish(func(log *os.File) error {
 		// Not under TMPDIR, which may be in memory. The name is short, as the paths of sockets beneath it must be.
 		dir, err := os.MkdirTemp("/var/tmp", "l")
@@ -48,7 +48,7 @@ func (l *lane) run(ctx context.Context, cores []int) result {
 		ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("it has passed its limit of %v", limit))
 		defer cancel()
 		for _, batch := range l.batches() {
-			failed = append(failed, l.runBatch(ctx, batch, cores, dir, log, r.seconds))
+			failed = append(failed, l.runBatch(ctx, batch, cores, dir, log, r.costs))
 			if ctx.Err() != nil {
 				failed = append(failed, context.Cause(ctx))
 				break
@@ -72,11 +72,14 @@ func (l *lane) batches() (batches [][]test) {
 	return batches
 }
 
-func (l *lane) runBatch(ctx context.Context, batch []test, cores []int, dir string, log *os.File, seconds map[string]float64) error {
-	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
+func coreList(cores []int) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
+}
+
+func (l *lane) runBatch(ctx context.Context, batch []test, cores []int, dir string, log *os.File, costs map[test]cost) error {
 	deadline, _ := ctx.Deadline()
-	cmd := command(ctx, log, append([]string{"taskset", "-c", list}, l.args(batch, time.Until(deadline))...)...)
-	cmd.Env = append(cmd.Environ(), "TMPDIR="+dir, "FORKYARD_BINARY="+absolute("bin/forkyard"))
+	cmd := command(ctx, log, append([]string{"taskset", "-c", coreList(cores)}, l.args(batch, time.Until(deadline))...)...)
+	cmd.Env = append(cmd.Environ(), "TMPDIR="+dir, "FORKYARD_BINARY="+absolute(binaryPath))
 	if l.suite.python != "" {
 		cmd.Dir = sdk
 		cmd.Env = append(cmd.Env, "COLUMNS=200", "PATH="+absolute(sdk+"/tests/e2b_js/node_modules/.bin")+":"+os.Getenv("PATH"))
@@ -85,22 +88,21 @@ func (l *lane) runBatch(ctx context.Context, batch []test, cores []int, dir stri
 	if err != nil {
 		return err
 	}
-	began := time.Now()
-	exit := cmd.Run()
-	if l.suite.script != nil {
-		seconds[batch[0].id()] = time.Since(began).Seconds()
-		return exit
-	}
+	samples, exit := runMetered(cmd, log)
 	output, err := os.ReadFile(log.Name())
 	if err != nil {
 		return err
 	}
-	readTimes(output[start:], batch[0], seconds)
+	apportion(samples, readEvents(output[start:], start, batch), costs)
+	if l.suite.script != nil {
+		return exit
+	}
 	if exit != nil {
 		return fmt.Errorf("%s: %w", batch[0].path, exit)
 	}
+	ran := reported(output[start:], batch[0])
 	for _, t := range batch {
-		if _, ran := seconds[t.id()]; !ran {
+		if !ran[t.id()] {
 			return fmt.Errorf("%s did not run", t.id())
 		}
 	}
@@ -120,32 +122,27 @@ func (l *lane) args(batch []test, left time.Duration) []string {
 		return append(s.pytest("-v", "-rfExX", "--durations=0", "--durations-min=0"), names...)
 	}
 	for _, t := range batch {
-		names = append(names, t.name)
+		names = append(names, "^"+strings.ReplaceAll(regexp.QuoteMeta(t.name), "/", "$/^")+"$")
 	}
 	// Its own timeout comes first, since that prints the goroutines.
 	args := append([]string{"go", "test", "-count=1", "-v", "-vet=off", "-timeout", max(left-grace, time.Second).String()}, s.flags...)
-	args = append(args, "./"+batch[0].path, "-run", "^("+strings.Join(names, "|")+")$")
+	args = append(args, "./"+batch[0].path, "-run", strings.Join(names, "|"))
 	if s.constraint == "ceph" {
 		args = append(args, "-out", absolute(filepath.Join(logs, l.name)))
 	}
 	return args
 }
 
-// readTimes adds the seconds of each test that has reported in the output of first's batch.
-func readTimes(output []byte, first test, seconds map[string]float64) {
-	add := func(id string, text []byte) {
-		value, _ := strconv.ParseFloat(string(text), 64)
-		seconds[id] += value
-	}
+// reported returns the ids of the tests that have reported in the output of first's batch.
+func reported(output []byte, first test) map[string]bool {
+	ids, verdicts, prefix := map[string]bool{}, goVerdict, first.path+"::"
 	if first.suite.python != "" {
-		for _, match := range pythonTimings.FindAllSubmatch(output, -1) {
-			add(sdk+"/"+string(bytes.TrimSpace(match[2])), match[1])
-		}
-		return
+		verdicts, prefix = pythonTimings, sdk+"/"
 	}
-	for _, match := range goVerdict.FindAllSubmatch(output, -1) {
-		add(first.path+"::"+string(match[1]), match[2])
+	for _, match := range verdicts.FindAllSubmatch(output, -1) {
+		ids[prefix+string(bytes.TrimSpace(match[1]))] = true
 	}
+	return ids
 }
 
 // command returns one that writes to log, and whose whole process group is interrupted when ctx ends.

@@ -69,10 +69,10 @@ func TestALaneFailsIfATestDidNotRun(t *testing.T) {
 		"go.mod": "module m", logs + "/keep": "",
 		"p/p_test.go": "package p\nimport \"testing\"\nfunc TestA(t *testing.T) {}\nfunc TestB(t *testing.T) { t.Fail() }",
 	})
-	s := &suite{cores: 1000}
+	s := &suite{cores: 1000, lanes: 1}
 	var lanes []*lane
 	for _, name := range []string{"TestA", "TestB", "TestC"} {
-		lanes = append(lanes, &lane{name: name, suite: s, tests: []test{{s, "p", name}}})
+		lanes = append(lanes, &lane{name: name, suite: s, kind: alone, tests: []test{{s, "p", name}}})
 	}
 	results, err := schedule(t.Context(), lanes)
 	if err != nil || len(results) != 3 || results[0].err != nil || results[1].err == nil || results[2].err == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/image"
@@ -18,13 +19,16 @@ type step struct {
 	args  []string
 }
 
+const (
+	binaryPath     = "bin/forkyard"
+	preparedScript = "test/clustertest/prepared.sh"
+)
+
 var steps = []step{
 	{"binary", true, []string{"make", "build"}},
 	{"linter", true, []string{"make", "linter"}},
 	{"etcd", true, []string{"deploy/etcd.sh", "build"}},
 	{"released", true, []string{"scripts/released.sh"}},
-	{"compile", true, []string{"go", "test", "-c", "-o", os.DevNull, "-vet=off", "-tags", "ceph,known", "./..."}},
-	{"race", false, []string{"go", "test", "-c", "-o", os.DevNull, "-vet=off", "-race", "./..."}},
 	{"base", false, nil},
 	{"venv", false, []string{"make", "venv"}},
 	{"npm", false, []string{"make", "npm"}},
@@ -33,6 +37,31 @@ var steps = []step{
 	{"minio", false, []string{"make", "minio"}},
 	{"helm", false, []string{"make", "helm"}},
 	{"guest", false, []string{"test/stock/guest.sh", "build"}},
+}
+
+// compileSteps compiles the tests' packages, once for each set of flags. `go list` does that without linking them.
+func compileSteps(tests []test) (all []step) {
+	for _, t := range tests {
+		if t.suite.packages == nil {
+			continue
+		}
+		name := "compile" + strings.Join(t.suite.flags, "")
+		at := slices.IndexFunc(all, func(s step) bool { return s.name == name })
+		if at < 0 {
+			at = len(all)
+			// The race detector needs a C compiler.
+			early := !slices.Contains(t.suite.flags, "-race")
+			all = append(all, step{name, early, slices.Concat([]string{"go", "list", "-export", "-test"}, t.suite.flags)})
+		}
+		if !slices.Contains(all[at].args, "./"+t.path) {
+			all[at].args = append(all[at].args, "./"+t.path)
+		}
+	}
+	return all
+}
+
+func needed(tests []test, name string) bool {
+	return slices.ContainsFunc(tests, func(t test) bool { return slices.Contains(t.suite.needs, name) })
 }
 
 // prepare takes all the steps that the tests need at once, on every core.
@@ -56,15 +85,21 @@ func prepare(ctx context.Context, tests []test) (results []result) {
 	}
 	debian := sync.OnceValue(func() error { return take(step{name: "debian", args: []string{"make", "test-deps"}}) })
 	var all sync.WaitGroup
-	for _, s := range steps {
-		if slices.ContainsFunc(tests, func(t test) bool { return slices.Contains(t.suite.needs, s.name) }) {
-			all.Go(func() {
-				if s.early || debian() == nil {
-					_ = take(s) // it is among the results
-				}
-			})
-		}
+	chosen := slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return !needed(tests, s.name) })
+	for _, s := range append(chosen, compileSteps(tests)...) {
+		all.Go(func() {
+			if s.early || debian() == nil {
+				_ = take(s) // it is among the results
+			}
+		})
 	}
 	all.Wait()
+	if needed(tests, "cluster") && failures(results) == nil {
+		_ = take(step{name: "cluster", args: []string{preparedScript, "prepare", binaryPath}}) // likewise
+	}
+	// Gigabytes that were written back later would stall the first tests.
+	if os.Getenv("CI") != "" {
+		_ = take(step{name: "sync", args: []string{"sync"}}) // likewise
+	}
 	return results
 }

@@ -14,13 +14,12 @@ import (
 
 // A result is how a lane, or a step of the preparation, went.
 type result struct {
-	name         string
-	cores, tests int
-	began        time.Time
-	took         time.Duration
-	err          error
-	// seconds has the time of each test that reported, by id.
-	seconds map[string]float64
+	name, cores string
+	tests       int
+	began       time.Time
+	took        time.Duration
+	err         error
+	costs       map[test]cost
 }
 
 func (r *result) log() string { return filepath.Join(logs, r.name+".log") }
@@ -30,6 +29,13 @@ func (r *result) verdict() string {
 		return "FAIL"
 	}
 	return "ok"
+}
+
+func (r *result) cpu() (seconds float64) {
+	for _, c := range r.costs {
+		seconds += c.cpu
+	}
+	return seconds
 }
 
 // finish does the work, and prints a line on it.
@@ -79,10 +85,10 @@ func excerpt(log string) string {
 func report(results []result, began time.Time) {
 	slices.SortFunc(results, func(a, b result) int { return a.began.Compare(b.began) })
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprint(table, "\nLANE\tCORES\tTESTS\tBEGAN\tTOOK\tRESULT\n")
+	_, _ = fmt.Fprint(table, "\nLANE\tCORES\tTESTS\tBEGAN\tTOOK\tCPU\tRESULT\n")
 	for _, r := range results {
-		_, _ = fmt.Fprintf(table, "%s\t%d\t%d\t%v\t%v\t%s\n", r.name, r.cores, r.tests,
-			r.began.Sub(began).Round(time.Second), r.took.Round(time.Second), r.verdict())
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%d\t%v\t%v\t%.0fs\t%s\n", r.name, r.cores, r.tests,
+			r.began.Sub(began).Round(time.Second), r.took.Round(time.Second), r.cpu(), r.verdict())
 	}
 	_ = table.Flush()
 	fmt.Printf("In all %v. The logs are in %s.\n", time.Since(began).Round(time.Second), logs)

@@ -7,35 +7,105 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// schedule starts the lanes in order as cores come free. No two have a core in common.
+// A seat is a set of cores, with the lanes that run on them. No two seats have a core in common.
+type seat struct {
+	cores []int
+	lanes []*lane
+}
+
+// use returns the part of its cores that its lanes take. A lane that is not quiet takes them all.
+func (s *seat) use() (total float64) {
+	for _, l := range s.lanes {
+		if l.kind != quiet {
+			return 1
+		}
+		total += l.use
+	}
+	return total
+}
+
+// A pool hands out cores.
+type pool struct {
+	size  int
+	free  []int
+	seats []*seat
+}
+
+func newPool(cores []int) *pool { return &pool{size: len(cores), free: cores} }
+
+// place seats the first of the waiting lanes that can start now, and returns its index, or -1.
+// Free cores go only to the first of all, or a wide lane would be left to the end.
+func (p *pool) place(waiting []*lane) (int, *seat) {
+	if len(waiting) == 0 {
+		return -1, nil
+	}
+	if want := min(waiting[0].suite.cores, p.size); want <= len(p.free) {
+		s := &seat{cores: slices.Clone(p.free[:want]), lanes: []*lane{waiting[0]}}
+		p.free, p.seats = p.free[want:], append(p.seats, s)
+		return 0, s
+	}
+	for i, l := range waiting {
+		var emptiest *seat
+		for _, s := range p.seats {
+			const rounding = 1e-9
+			fits := l.kind == quiet && len(s.cores) == min(l.suite.cores, p.size) && s.use()+l.use <= mostUse+rounding
+			if fits && (emptiest == nil || s.use() < emptiest.use()) {
+				emptiest = s
+			}
+		}
+		if emptiest != nil {
+			emptiest.lanes = append(emptiest.lanes, l)
+			return i, emptiest
+		}
+	}
+	return -1, nil
+}
+
+func (p *pool) leave(s *seat, l *lane) {
+	s.lanes = slices.DeleteFunc(s.lanes, func(other *lane) bool { return other == l })
+	if len(s.lanes) == 0 {
+		p.seats = slices.DeleteFunc(p.seats, func(other *seat) bool { return other == s })
+		p.free = slices.Sorted(slices.Values(slices.Concat(p.free, s.cores)))
+	}
+}
+
+// schedule runs the lanes in order as there is room for them, and those of the kind last once all others have ended.
 func schedule(ctx context.Context, lanes []*lane) (results []result, err error) {
-	free, err := ownCores()
+	cores, err := ownCores()
 	if err != nil {
 		return nil, err
 	}
-	type ending struct {
-		result
-		cores []int
-	}
-	all, ended := len(free), make(chan ending)
-	for running := 0; running > 0 || len(lanes) > 0 && ctx.Err() == nil; {
-		if len(lanes) > 0 && ctx.Err() == nil {
-			// A shorter lane does not go ahead, or a wide one would be left to the end.
-			if l, want := lanes[0], min(lanes[0].suite.cores, all); want <= len(free) {
-				cores := slices.Clone(free[:want])
-				free, lanes = free[want:], lanes[1:]
-				running++
-				go func() { ended <- ending{l.run(ctx, cores), cores} }()
-				continue
-			}
-		}
-		end := <-ended
-		running--
-		free = append(free, end.cores...)
-		slices.Sort(free)
-		results = append(results, end.result)
+	for _, late := range []bool{false, true} {
+		waiting := slices.DeleteFunc(slices.Clone(lanes), func(l *lane) bool { return (l.kind == last) != late })
+		results = append(results, runAll(ctx, newPool(cores), waiting)...)
 	}
 	return results, ctx.Err()
+}
+
+func runAll(ctx context.Context, p *pool, waiting []*lane) (results []result) {
+	ended := make(chan func())
+	for {
+		if ctx.Err() != nil {
+			waiting = nil
+		}
+		i, s := p.place(waiting)
+		switch {
+		case s != nil:
+			l := waiting[i]
+			waiting = slices.Delete(waiting, i, i+1)
+			go func() {
+				r := l.run(ctx, s.cores)
+				ended <- func() {
+					p.leave(s, l)
+					results = append(results, r)
+				}
+			}()
+		case len(p.seats) > 0:
+			(<-ended)()
+		default:
+			return results
+		}
+	}
 }
 
 func ownCores() (cores []int, err error) {

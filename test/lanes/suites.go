@@ -21,7 +21,8 @@ const (
 type suite struct {
 	name string
 	tier tier
-	// Each of its lanes has this many cores.
+	// It is cut into this many lanes, each with that many cores of its own. Without a number of lanes it is cut by
+	// time, and its quiet lanes share their cores. That suits tests that run one at a time, and mostly wait.
 	lanes, cores int
 	// needs names the steps that prepare it.
 	needs []string
@@ -44,6 +45,8 @@ type suite struct {
 	apart bool
 }
 
+func (s *suite) shares() bool { return s.lanes == 0 }
+
 // laneLimit is for a lane that has all the cores that it asks for. It is meant to end a hang, and not to time the machine.
 const laneLimit = 30 * time.Minute
 
@@ -60,10 +63,10 @@ const (
 var (
 	race = []string{"-race"}
 
-	goNeeds        = []string{"race", "binary", "base"}
-	knownNeeds     = []string{"compile", "binary", "base"}
-	pythonNeeds    = []string{"binary", "base", "venv", "npm"}
-	frameworkNeeds = []string{"binary", "base", "frameworks"}
+	goNeeds        = []string{"binary", "base"}
+	clusterNeeds   = []string{"binary", "base", "cluster"}
+	pythonNeeds    = []string{"binary", "base", "cluster", "venv", "npm"}
+	frameworkNeeds = []string{"binary", "base", "cluster", "frameworks"}
 
 	clusterReads   = []string{product}
 	pythonReads    = []string{product, sdk}
@@ -77,30 +80,30 @@ var suites = []*suite{
 	{name: "sandbox", lanes: 3, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox"}, flags: race},
 	{name: "process", lanes: 1, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox/process/..."}, flags: race},
 	{name: "kernel", lanes: 1, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox/..."}, flags: race},
-	{name: "cli", lanes: 1, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"internal/cli", "internal/bench/..."}, flags: race},
-	{name: "units", lanes: 2, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "test/docs", "test/faults/...", "test/lanes"}, flags: race},
-	{name: "e2e", lanes: 2, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/e2e"}, flags: race},
-	{name: "attack", lanes: 1, cores: 4, needs: goNeeds, reads: clusterReads, packages: []string{"test/attack"}, flags: race},
-	{name: "programs", lanes: 2, cores: 4, needs: goNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
-	{name: "upgrade", lanes: 3, cores: 4, needs: []string{"race", "binary", "base", "venv", "released"}, reads: []string{product, "scripts/released.sh"}, packages: []string{"test/upgrade"}, flags: race},
-	{name: "bugs", lanes: 2, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/scale", "test/soak"}, flags: race},
+	{name: "cli", lanes: 1, cores: 2, needs: clusterNeeds, reads: clusterReads, packages: []string{"internal/cli", "internal/bench/..."}, flags: race},
+	{name: "units", lanes: 4, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "test/docs", "test/faults/...", "test/lanes"}, flags: race},
+	{name: "e2e", lanes: 2, cores: 4, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/e2e"}, flags: race},
+	{name: "attack", lanes: 1, cores: 4, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/attack"}, flags: race},
+	{name: "programs", lanes: 2, cores: 4, needs: clusterNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
+	{name: "upgrade", lanes: 3, cores: 4, needs: []string{"binary", "base", "cluster", "venv", "released"}, reads: []string{product, "scripts/released.sh"}, packages: []string{"test/upgrade"}, flags: race},
+	{name: "bugs", cores: 2, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/scale", "test/soak"}, flags: race},
 
-	{name: "verifiers", lanes: 1, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/test_verifiers.py", markers: "not known", venv: verifiersVenv},
-	{name: "frameworks", lanes: 2, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "not known", venv: harborVenv},
-	{name: "python", lanes: 3, cores: 2, needs: pythonNeeds, reads: pythonReads, python: "tests/", markers: "not known", venv: sdkVenv},
+	{name: "verifiers", cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/test_verifiers.py", markers: "not known", venv: verifiersVenv},
+	{name: "frameworks", cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "not known", venv: harborVenv},
+	{name: "python", cores: 2, needs: pythonNeeds, reads: pythonReads, python: "tests/", markers: "not known", venv: sdkVenv},
 
-	{name: "fixed-go", tier: inCI, lanes: 3, cores: 2, needs: knownNeeds, reads: clusterReads, packages: []string{"..."}, constraint: "known", flags: []string{"-tags", "known"}, apart: true},
-	{name: "fixed-frameworks", tier: inCI, lanes: 3, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "known and not bug", venv: harborVenv},
-	{name: "fixed-python", tier: inCI, lanes: 20, cores: 2, needs: append([]string{"released"}, pythonNeeds...), reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
-	{name: "faults", tier: inCI, lanes: 2, cores: 5, needs: []string{"compile", "binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
-	{name: "minio", tier: inCI, lanes: 1, cores: 2, needs: []string{"race", "minio"}, packages: []string{"internal/store/blob"}, constraint: "minio", flags: []string{"-race", "-tags", "minio"}},
-	{name: "chart", tier: inCI, lanes: 1, cores: 2, needs: []string{"race", "binary", "base", "minio", "helm"}, reads: []string{product, "deploy/helm", "scripts/image.sh"}, packages: []string{"test/kubernetes"}, flags: race},
+	{name: "fixed-go", tier: inCI, cores: 2, needs: clusterNeeds, reads: clusterReads, packages: []string{"..."}, constraint: "known", flags: []string{"-tags", "known"}, apart: true},
+	{name: "fixed-frameworks", tier: inCI, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "known and not bug", venv: harborVenv},
+	{name: "fixed-python", tier: inCI, cores: 2, needs: append([]string{"released"}, pythonNeeds...), reads: pythonReads, python: "tests/", markers: "known and not bug", venv: sdkVenv},
+	{name: "faults", tier: inCI, lanes: 2, cores: 5, needs: []string{"binary", "base", "etcd", "ceph"}, reads: []string{product, "deploy"}, packages: []string{"test/faults"}, constraint: "ceph", flags: []string{"-tags", "ceph"}},
+	{name: "minio", tier: inCI, lanes: 1, cores: 2, needs: []string{"minio"}, packages: []string{"internal/store/blob"}, constraint: "minio", flags: []string{"-race", "-tags", "minio"}},
+	{name: "chart", tier: inCI, lanes: 1, cores: 2, needs: []string{"binary", "base", "minio", "helm"}, reads: []string{product, "deploy/helm", "scripts/image.sh"}, packages: []string{"test/kubernetes"}, flags: race},
 	{name: "stock", tier: inCI, lanes: 1, cores: 8, needs: []string{"guest"}, reads: []string{product, "deploy", "test/stock", "internal/sandbox"}, script: []string{"test/stock/run.sh"}},
 	{name: "demo", tier: inCI, lanes: 1, cores: 2, needs: []string{"binary", "base"}, reads: clusterReads, script: []string{"make", "demo"}},
 
-	{name: "known-go", tier: byName, lanes: 2, cores: 2, needs: knownNeeds, packages: []string{"..."}, constraint: "known", open: true, flags: []string{"-tags", "known"}, apart: true},
-	{name: "known-frameworks", tier: byName, lanes: 2, cores: 2, needs: frameworkNeeds, python: "tests/frameworks/", markers: "known and bug", venv: harborVenv, apart: true},
-	{name: "known-python", tier: byName, lanes: 12, cores: 2, needs: pythonNeeds, python: "tests/", markers: "known and bug", venv: sdkVenv, apart: true},
+	{name: "known-go", tier: byName, cores: 2, needs: clusterNeeds, packages: []string{"..."}, constraint: "known", open: true, flags: []string{"-tags", "known"}, apart: true},
+	{name: "known-frameworks", tier: byName, cores: 2, needs: frameworkNeeds, python: "tests/frameworks/", markers: "known and bug", venv: harborVenv, apart: true},
+	{name: "known-python", tier: byName, cores: 2, needs: pythonNeeds, python: "tests/", markers: "known and bug", venv: sdkVenv, apart: true},
 }
 
 // elsewhere has the Go tests that a script or another target of the Makefile runs, as "DIRECTORY: CONSTRAINT".

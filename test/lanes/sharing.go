@@ -1,0 +1,52 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+)
+
+// A kind says whom a test may run beside.
+type kind int
+
+const (
+	// quiet tests share their cores with other lanes.
+	quiet kind = iota
+	// alone tests have cores of their own.
+	alone
+	// last tests have too, and start only once all others have ended.
+	last
+)
+
+const (
+	// mostUse is the part of its cores that quiet lanes may use between them, on average. A test whose peak is above it is not quiet.
+	mostUse = 0.6
+	// leastUse is charged to a lane that uses less, which bounds the lanes on a core.
+	leastUse = 0.15
+)
+
+func anyOf(patterns ...string) *regexp.Regexp { return regexp.MustCompile(strings.Join(patterns, "|")) }
+
+// printDiskErrors matches the tests that make the kernel log a disk's errors. A host that has no perf events reads that log,
+// and after ten such lines interrupts all its commands (journal/bugs/failing-disk.md).
+var printDiskErrors = anyOf(
+	`test_failing_disk\.py::test_(a_failed_read|waiting_for_memory)`, `test_read_errors\.py`, `whose_disk_has_died`, `without_perf_events`,
+	`::TestAFailedRequestIsReportedOnceToItsOwnDisk$`, `::TestAWriteThatTheDeviceLosesIsNotAcknowledged$`,
+)
+
+// needOwnCores matches the tests that use too little CPU for the record to show that they cannot share.
+var needOwnCores = anyOf(
+	// These overload their host, or measure who gets its cores.
+	`/test_(overload|floods|sharing|full_host|shared_machine)\.py`, `starved`,
+	// These compare clocks, or want a timeout to be scored, which a stall of a second would excuse.
+	`/test_(clocks_and_proc_mem|interrupted|hung_gateway)\.py`, `::test_\w*(is|are)_scored`, `arrives_late`,
+)
+
+func kindOf(t test, c cost) kind {
+	switch {
+	case printDiskErrors.MatchString(t.id()):
+		return last
+	case !t.suite.shares() || needOwnCores.MatchString(t.id()) || c.peak > mostUse*float64(t.suite.cores):
+		return alone
+	}
+	return quiet
+}
