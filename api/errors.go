@@ -65,6 +65,10 @@ func (f *Failure) Err() error {
 	if !ok {
 		code = connect.CodeUnknown
 	}
+	return f.errWithCode(code)
+}
+
+func (f *Failure) errWithCode(code connect.Code) error {
 	err := connect.NewError(code, errors.New(f.Message))
 	if detail, derr := connect.NewErrorDetail(f); derr == nil {
 		err.AddDetail(detail)

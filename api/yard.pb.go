@@ -11,7 +11,10 @@
 // a call with its key never does the work twice, and once a call has been answered,
 // no try of it touches anything newer. So each call needs a key of its own. A key is
 // remembered for at least ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
-// sandbox remembers only the last of each, and up to 128 others.
+// sandbox remembers only the last of each, and up to 128 others. To be safe from an attempt that a
+// proxy holds for longer, send the header Forkyard-Ticket, as the SDKs do (docs/retries.md).
+// From level 4, a request with neither a key nor that header is INVALID if it destroys by label,
+// or changes an image, a run's lease or the cluster, or deletes a snapshot.
 
 package api
 
@@ -3013,7 +3016,9 @@ type Outcome struct {
 	Timing *Timing `protobuf:"bytes,5,opt,name=timing,proto3" json:"timing,omitempty"`
 	// Of a resume: what the pause could not keep as it was. A program may behave differently for it.
 	// Of a pause or a park: that it was not restored on trial.
-	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Of a pause: the revision of etcd that has recorded it. The trailer Forkyard-Ticket is at least as late (docs/retries.md).
+	Revision      int64 `protobuf:"varint,220,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3088,6 +3093,13 @@ func (x *Outcome) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *Outcome) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type TakeSnapshotRequest struct {
@@ -7978,7 +7990,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x120\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12\x14\n" +
 	"\x05found\x18\x03 \x03(\tR\x05found\x12\x1f\n" +
-	"\vout_of_time\x18\x82\x01 \x01(\bR\toutOfTime\"\xc6\x01\n" +
+	"\vout_of_time\x18\x82\x01 \x01(\bR\toutOfTime\"\xe3\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -7987,7 +7999,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12.\n" +
 	"\afailure\x18\x04 \x01(\v2\x14.forkyard.v1.FailureR\afailure\x12+\n" +
 	"\x06timing\x18\x05 \x01(\v2\x13.forkyard.v1.TimingR\x06timing\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\x8f\x02\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12\x1b\n" +
+	"\brevision\x18\xdc\x01 \x01(\x03R\brevision\"\x8f\x02\n" +
 	"\x13TakeSnapshotRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.forkyard.v1.TakeSnapshotRequest.LabelsEntryR\x06labels\x12+\n" +

@@ -218,6 +218,7 @@ func (c *Client) follow(ctx context.Context, method batchMethod, b Batch) ([]*ap
 			}
 			return nil
 		})
+		c.pool.wallet.offer(stream.ResponseTrailer().Get(api.TicketHeader))
 		if err != nil || len(undecided.Failed) == 0 {
 			return err
 		}

@@ -26,7 +26,7 @@ func (c *Client) Import(ctx context.Context, first *api.ImportImageRequest, tar 
 	}
 	buf := make([]byte, 1<<20)
 	// When Send fails, CloseAndReceive says why.
-	for req := first; stream.Send(req) == nil; {
+	for req := withKey(first); stream.Send(req) == nil; {
 		n, err := tar.Read(buf)
 		if n == 0 && errors.Is(err, io.EOF) {
 			break

@@ -39,6 +39,7 @@ type pool struct {
 	tls      *tls.Config
 	gateways []*gateway
 	turn     atomic.Uint64
+	wallet   wallet
 }
 
 func newPool(urls, key string, config *tls.Config) (*pool, error) {
@@ -56,22 +57,44 @@ func newPool(urls, key string, config *tls.Config) (*pool, error) {
 // RoundTrip implements http.RoundTripper.
 func (p *pool) RoundTrip(req *http.Request) (*http.Response, error) {
 	g := p.pick()
-	conn, err := g.reserve(req.Context())
-	if err != nil {
-		if req.Body != nil {
-			_ = req.Body.Close()
-		}
-		if p.allMisconfigured() {
-			return nil, api.Errorf(api.Unauthenticated, "gateway %s: %v; check the URL, and FORKYARD_CA for a private authority", g.url, cmp.Or(wire.Misconfigured(err), err))
-		}
-		return nil, fmt.Errorf("gateway %s: %w", g.url, err)
-	}
 	req = req.Clone(req.Context())
 	req.URL.Scheme, req.URL.Host, req.URL.Path, req.Host = g.url.Scheme, g.url.Host, g.url.Path+req.URL.Path, ""
 	req.Header.Set(api.KeyHeader, p.key)
+	return g.sendDated(req)
+}
+
+func (g *gateway) send(req *http.Request) (*http.Response, error) {
+	conn, err := g.connect(req)
+	if err != nil {
+		return nil, err
+	}
+	return g.sendOn(conn, req)
+}
+
+// connect returns a connection for req. If it fails it closes the body, as a RoundTripper must.
+func (g *gateway) connect(req *http.Request) (*conn, error) {
+	conn, err := g.reserve(req.Context())
+	if err == nil {
+		return conn, nil
+	}
+	closeBody(req)
+	if g.pool.allMisconfigured() {
+		return nil, api.Errorf(api.Unauthenticated, "gateway %s: %v; check the URL, and FORKYARD_CA for a private authority", g.url, cmp.Or(wire.Misconfigured(err), err))
+	}
+	return nil, fmt.Errorf("gateway %s: %w", g.url, err)
+}
+
+func closeBody(req *http.Request) {
+	if req.Body != nil {
+		_ = req.Body.Close()
+	}
+}
+
+func (g *gateway) sendOn(conn *conn, req *http.Request) (*http.Response, error) {
 	res, err := conn.roundTrip(req)
 	if err == nil {
 		g.heed(res)
+		g.pool.wallet.offer(res.Header.Get(api.TicketHeader))
 	}
 	return res, err
 }
@@ -234,13 +257,12 @@ func (g *gateway) dial() (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	probe := &http.Request{Method: http.MethodHead, URL: new(*g.url), Header: http.Header{}}
-	probe.URL.Path += "/readyz"
-	res, err := c.RoundTrip(probe.WithContext(ctx))
+	res, err := c.RoundTrip(readiness(*g.url).WithContext(ctx))
 	if err != nil {
 		_ = c.Close()
 		// Not wrapped: the deadline that passed is the dial's, not the caller's.
 		return nil, errors.New("no answer: " + err.Error())
 	}
+	g.pool.wallet.offer(res.Header.Get(api.TicketHeader))
 	return &conn{c, pulse}, res.Body.Close()
 }

@@ -9,7 +9,10 @@
 // a call with its key never does the work twice, and once a call has been answered,
 // no try of it touches anything newer. So each call needs a key of its own. A key is
 // remembered for at least ten minutes, not counting pauses; but of its pauses, resumes and rollbacks a
-// sandbox remembers only the last of each, and up to 128 others.
+// sandbox remembers only the last of each, and up to 128 others. To be safe from an attempt that a
+// proxy holds for longer, send the header Forkyard-Ticket, as the SDKs do (docs/retries.md).
+// From level 4, a request with neither a key nor that header is INVALID if it destroys by label,
+// or changes an image, a run's lease or the cluster, or deletes a snapshot.
 package apiconnect
 
 import (

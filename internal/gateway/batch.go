@@ -47,8 +47,12 @@ const pausing, resuming, parking, destroying = ledger.Pausing, ledger.Resuming, 
 
 // Pause implements Yard.
 func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
+	// A ticket from after the pause lets the caller's next call resume a sandbox at its first attempt.
+	var pausedAt int64
+	defer func() { out.ResponseTrailer().Set(api.TicketHeader, g.tickets.issue(pausedAt).String()) }()
 	return g.pauseInTime(ctx, req, func(progress *api.Progress) error {
 		for _, outcome := range progress.Outcomes {
+			pausedAt = max(pausedAt, outcome.Revision)
 			g.routes.Invalidate(outcome.Id) // saves the next call a visit to the old host
 		}
 		return out.Send(progress)
@@ -80,6 +84,11 @@ func (g *Gateway) Resume(ctx context.Context, req *api.BatchRequest, out *connec
 
 // Destroy implements Yard.
 func (g *Gateway) Destroy(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
+	if len(req.Labels) > 0 {
+		if err := checkNeededKey(ctx, g.ledger.Level(), req.Key); err != nil {
+			return err
+		}
+	}
 	// An earlier try may have left tombstones, whose hosts have yet to confirm.
 	return g.runBatch(ctx, req, g.ledger.ListWithTombstones, g.destroyRound, destroying, g.goneWillDo(out))
 }
@@ -114,7 +123,7 @@ func (g *Gateway) runBatch(ctx context.Context, req *api.BatchRequest, list list
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
-	stream := keepAlive(send, &api.Progress{})
+	stream := keepAlive(cancelIfUnread(send, ticketLife, cancel), &api.Progress{})
 	defer stream.close()
 
 	b := &batch{Gateway: g, req: req, kind: kind, selection: g.ledger.Select(kind, req.Key, req.Labels), act: act, send: stream.send, cancel: cancel}
@@ -420,7 +429,7 @@ func (g *Gateway) commitPauses(ctx context.Context, commits []ledger.Commit) (ou
 		} else if errors.Is(err, ledger.ErrFull) { // there was only its key to write
 			err = nil
 		}
-		outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation, Failure: ledger.FailureOf(err)})
+		outcomes = append(outcomes, &api.Outcome{Id: record.ID, Generation: record.Generation, Revision: record.Rev, Failure: ledger.FailureOf(err)})
 	}
 	return outcomes
 }

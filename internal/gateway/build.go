@@ -23,6 +23,8 @@ func (g *Gateway) BuildImage(ctx context.Context, in *connect.ClientStream[api.B
 		return nil, err
 	}
 	return g.putImage(ctx, req.Name, req.Key, req.Repeat, func(once string) (*api.Image, error) {
+		ctx, cancel := untilSpent(ctx, g.ledger, once, ticketLife)
+		defer cancel()
 		image, err := g.build(ctx, in, once)
 		return image, unlessCut(in, err)
 	})

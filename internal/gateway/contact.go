@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -34,15 +35,24 @@ const (
 	passOverFor = "2"
 )
 
-// watchCluster notes whether etcd has come back empty, or as another cluster's. Reads would find nothing there, and say so.
 func (g *Gateway) watchCluster(ctx context.Context) {
 	for sleep(ctx, clusterInterval) == nil {
-		asking, cancel := context.WithTimeout(ctx, lostAfter)
-		_, err := g.ledger.GetStoreMark(asking)
-		cancel()
-		if wrong := errors.Is(err, ledger.ErrWrongCluster); wrong || err == nil {
-			g.wrongCluster.Store(wrong)
-		}
+		g.readCluster(ctx)
+	}
+}
+
+// readCluster notes whether etcd has come back empty, or as another cluster's. Reads would find nothing there, and say so.
+// The same read dates tickets.
+func (g *Gateway) readCluster(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lostAfter)
+	defer cancel()
+	asked := bootTime()
+	mark, err := g.ledger.GetStoreMark(ctx)
+	if wrong := errors.Is(err, ledger.ErrWrongCluster); wrong || err == nil {
+		g.wrongCluster.Store(wrong)
+	}
+	if mark.ReadAt != 0 {
+		g.tickets.note(fmt.Sprintf("%.8s%012x", g.ledger.ClusterID(), mark.Era()), mark.ReadAt, asked)
 	}
 }
 

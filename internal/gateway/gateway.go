@@ -65,6 +65,7 @@ type Gateway struct {
 	contact contact
 	// stillness is asked before each write, and each call to a host.
 	stillness stillness
+	tickets   *tickets
 	// noOpenEgress is as in Config.
 	noOpenEgress bool
 	// wrongCluster is what watchCluster last found.
@@ -103,6 +104,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		dialer:    config.Dialer,
 		keys:      map[[sha256.Size]byte]bool{},
 		placer:    newPlacer(),
+		tickets:   newTickets(),
 		delays:    config.Ledger.WatchDelays(ctx),
 		routes:    otter.Must(&otter.Options[string, *peer]{MaximumSize: maxRoutes}),
 		peers:     map[ledger.IncarnationID]*peer{},
@@ -113,6 +115,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	if g.contact.set(nil); g.ledger.Provisional() {
 		g.contact.set(errUnfounded)
 	}
+	g.readCluster(ctx)
 	g.ledger.WatchSpace(ctx)
 	g.ledger.WriteOnlyIf(g.stillness.check)
 	for _, key := range config.APIKeys {
@@ -138,19 +141,19 @@ func (g *Gateway) Handler() http.Handler {
 }
 
 func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
-	options := connect.WithHandlerOptions(wire.HandlerOptions(ledger.FailureOf), connect.WithHandlerOptions(more...))
+	options := connect.WithHandlerOptions(connect.WithInterceptors(g.tickets), wire.HandlerOptions(ledger.FailureOf), connect.WithHandlerOptions(more...))
 	mux := http.NewServeMux()
 	path, handler := apiconnect.NewYardHandler(g.yard(), options)
-	mux.Handle(path, g.guard(handler))
+	mux.Handle(path, g.guard(g.tickets.stamp(handler)))
 	path, handler = apiconnect.NewGuestHandler(guest{g, make(readSlots, maxLargeReads)}, options)
-	mux.Handle(path, g.guard(chargeBodies(handler)))
+	mux.Handle(path, g.guard(g.tickets.stamp(chargeBodies(handler))))
 	mux.Handle("GET /dial/{sandbox}/{port}", g.guard(http.HandlerFunc(g.serveDial)))
 	mux.Handle("GET /reach/{sandbox}", g.guard(http.HandlerFunc(g.serveReach)))
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))
 	mux.Handle(console.Path, console.Handler(g, g.guard))
 	mux.Handle(api.DockerPath, g.docker)
 	mux.HandleFunc("/healthz", g.serveHealth)
-	mux.Handle("/readyz", wire.Health(g.Ready))
+	mux.Handle("/readyz", g.tickets.stamp(wire.Health(g.Ready)))
 	mux.Handle("/metrics", g.guard(wire.Metrics()))
 	return g.withE2B(mux)
 }

@@ -121,7 +121,9 @@ func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.
 	if err := cmp.Or(checkSpec(in.Msg().Spec), checkManifest(in.Msg().Manifest)); err != nil {
 		return nil, err
 	}
-	return g.putImage(ctx, in.Msg().Name, in.Msg().Key, in.Msg().Repeat, func(string) (*api.Image, error) {
+	return g.putImage(ctx, in.Msg().Name, in.Msg().Key, in.Msg().Repeat, func(once string) (*api.Image, error) {
+		ctx, cancel := untilSpent(ctx, g.ledger, once, ticketLife)
+		defer cancel()
 		image, err := g.importOnHost(ctx, in)
 		return image, unlessCut(in, err)
 	})

@@ -146,6 +146,9 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			}
 			if p == nil {
 				if !awaitsOthers {
+					if err := g.tickets.checkWake(ctx, record); err != nil {
+						return err
+					}
 					outcome := g.resumeOne(ctx, record)
 					phase.Add(ctx, outcome.Timing)
 					warnCaller(ctx, outcome)

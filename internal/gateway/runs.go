@@ -43,7 +43,7 @@ func (g *Gateway) DeleteSnapshots(ctx context.Context, req *api.DeleteSnapshotsR
 	if len(req.Labels) == 0 {
 		return nil, invalid("name the snapshots by label")
 	}
-	if err := cmp.Or(checkKey(req.Key), checkLabels(req.Labels)); err != nil {
+	if err := cmp.Or(checkNeededKey(ctx, g.ledger.Level(), req.Key), checkLabels(req.Labels)); err != nil {
 		return nil, err
 	}
 	more, err := g.ledger.DeleteSnapshots(ctx, req.Labels, ledger.Once("delete snapshots", fmt.Sprintf("%q", req.Labels), req.Key))

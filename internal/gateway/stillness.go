@@ -8,24 +8,26 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 // A gateway that has stood still wakes with tries in its handlers and in its sockets, whose calls others have answered. Their keys
 // may have been forgotten by then. So it ends all that it has, and writes nothing while it empties its sockets (rule 14).
 
-const (
-	longestStillness = ledger.KeyMemory / 3
-	emptyingTime     = 5 * time.Second
-)
+const emptyingTime = 5 * time.Second
+
+// bootTime reads CLOCK_BOOTTIME, which counts a machine's suspension too.
+func bootTime() time.Duration {
+	var clock unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &clock) // cannot fail for this clock
+	return time.Duration(clock.Nano())
+}
 
 var errStoodStill = errors.New("the gateway has stood still for minutes, and drops the calls that have waited for it")
 
 // stillness needs check to be called all the time, as watchContact does.
 type stillness struct {
 	mu sync.Mutex
-	// These are on CLOCK_BOOTTIME, which counts a machine's suspension too.
+	// These are by bootTime.
 	checked, emptied time.Duration
 	// awake ends at each waking.
 	awake context.Context
@@ -41,10 +43,8 @@ func (s *stillness) check() error {
 func (s *stillness) since() (awake context.Context, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var clock unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &clock) // cannot fail for this clock
-	now := time.Duration(clock.Nano())
-	if s.awake != nil && now-s.checked > longestStillness {
+	now := bootTime()
+	if s.awake != nil && now-s.checked > ticketLife {
 		s.end()
 		s.awake, s.emptied = nil, now+emptyingTime
 	}

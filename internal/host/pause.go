@@ -184,6 +184,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	for i, b := range boxes {
 		if b.record != nil {
 			warnUntried(outcomes[i], b.record.Saved.GetUntried())
+			outcomes[i].Revision = b.record.Rev
 		}
 	}
 	return outcomes, nil

@@ -31,6 +31,8 @@ type StoreMark struct {
 	Wanted bool
 	// Held says that the operator has stopped collection.
 	Held bool
+	// ReadAt is etcd's revision when the mark was read.
+	ReadAt int64
 
 	etcd    uint64
 	witness Witness
@@ -67,6 +69,7 @@ func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	if res.Replies[10].One().Rev == 0 {
 		l.provisional.Store(false)
 	}
+	mark.ReadAt = res.Rev
 	l.proof.era.Store(new(mark.Era()))
 	return mark, err
 }

@@ -55,7 +55,7 @@ export async function openRollout(sandbox) {
   try {
     await openFork(snapshot, sandbox, isChosen);
   } finally {
-    await call("Yard/DeleteSnapshot", { id: snapshot.id });
+    await call("Yard/DeleteSnapshot", { id: snapshot.id, key: newKey() });
   }
 }
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import aiohttp
 
-from ._mux import OFFER, Call, Link
+from ._mux import NO_TICKET, OFFER, STALE_TICKET, TICKET, Call, Link
 
 if TYPE_CHECKING:
     from ._transport import Transport
@@ -30,6 +30,8 @@ _DIALS = 2
 _REDIAL_SECONDS = 10
 #: With this many calls under way, further ones wait a tick for the first link.
 _BURST = 16
+#: How often one attempt is sent again with a new ticket. It may need one for its age and one for a pause.
+_RENEWALS = 3
 
 
 class Gateway:
@@ -64,14 +66,34 @@ class Gateway:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def post(self, pool: str, path: str, kind: str, body: Any, silence: float) -> Response:
-        """Returns a response, for `release`."""
+        """Returns a response, for `release`. An attempt that is refused for its ticket is sent again at once."""
+        transport, is_upload = self._transport, not isinstance(body, bytes)
+        if is_upload:  # its body cannot be sent twice, so it gets a new ticket first
+            answer = await self.wait_for(self._get(f"{self._url}/readyz", transport.silence))
+            transport.ticket = max(transport.ticket, answer.headers.get(TICKET, NO_TICKET))
+        ticket, renewals = transport.ticket, 0
+        while True:
+            response = await self._post_dated(pool, path, kind, ticket, body, silence)
+            renewal = response.headers.get(STALE_TICKET)
+            if renewal and transport.ticket == ticket:  # it may sort later, if it is from before a restore
+                transport.ticket = renewal
+            transport.ticket = max(transport.ticket, renewal or response.headers.get(TICKET, NO_TICKET))
+            if not renewal or is_upload or renewals == _RENEWALS:
+                return response
+            try:
+                await response.read()  # so that its connection can be used again
+            finally:
+                self.release(response)
+            ticket, renewals = renewal, renewals + 1
+
+    async def _post_dated(self, pool: str, path: str, kind: str, ticket: str, body: Any, silence: float) -> Response:
         if len(self._calls) >= _BURST and self._linking:
             await self._first_dial.wait()
         if self._dials_left and not self._linking:
             self._link = self._open_link()
         if not (self._link and isinstance(body, bytes) and self._link.takes(body)):
-            return await self._post_alone(pool, path, kind, body, silence)
-        call = self._link.open(path, kind, body, silence / _TICK)
+            return await self._post_alone(pool, path, kind, ticket, body, silence)
+        call = self._link.open(path, kind, ticket, body, silence / _TICK)
         self._ensure_watched()
         try:
             while not call.status:
@@ -81,12 +103,12 @@ class Gateway:
             raise
         return call
 
-    async def _post_alone(self, pool: str, path: str, kind: str, body: Any, silence: float) -> Response:
+    async def _post_alone(self, pool: str, path: str, kind: str, ticket: str, body: Any, silence: float) -> Response:
         stays = not isinstance(body, bytes)
         request = self._transport._open(pool).post(
             self._url + path,
             data=body,
-            headers={"Content-Type": kind},
+            headers={"Content-Type": kind, TICKET: ticket},
             timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=silence),
         )
         response = await self.wait_for(request, stays)

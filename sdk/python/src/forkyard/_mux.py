@@ -13,6 +13,8 @@ import aiohttp
 from multidict import CIMultiDict, CIMultiDictProxy
 
 OFFER = "Forkyard-Mux"
+#: These date each attempt, so that a gateway can refuse one that a proxy has held. docs/retries.md has the protocol.
+TICKET, STALE_TICKET, NO_TICKET = "Forkyard-Ticket", "Forkyard-Stale-Ticket", "0"
 _FRAME = struct.Struct(">BQI")
 _OPEN, _CREDIT, _CANCEL, _PING, _HEAD, _DATA, _END, _RESET = range(1, 9)
 _MAX_BODY = 32 << 10
@@ -117,11 +119,11 @@ class Link:
     def takes(self, body: bytes) -> bool:
         return len(body) <= _MAX_BODY and len(self.calls) < _MAX_CALLS and self.held < _MAX_HELD
 
-    def open(self, path: str, kind: str, body: bytes, ticks: float) -> Call:
+    def open(self, path: str, kind: str, ticket: str, body: bytes, ticks: float) -> Call:
         number = next(self._numbers)
         self.calls[number] = call = Call(self, number, len(body), ticks)
         self.held += len(body)
-        self.send(_OPEN, number, f"{path}\nContent-Type:{kind}\n\n".encode() + body)
+        self.send(_OPEN, number, f"{path}\nContent-Type:{kind}\n{TICKET}:{ticket}\n\n".encode() + body)
         return call
 
     def ping(self) -> None:

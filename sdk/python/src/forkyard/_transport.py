@@ -26,6 +26,7 @@ import aiohttp
 
 from . import _wire
 from ._gateway import BROKEN, Gateway, Response
+from ._mux import NO_TICKET, TICKET
 from ._wire import Message
 from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
@@ -201,6 +202,8 @@ class Transport:
         self._shunned_until = dict.fromkeys(self._urls, 0.0)
         self._turn = random.SystemRandom().randrange(len(self._urls))
         self._headers = {"X-API-Key": api_key, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
+        #: The latest ticket that any gateway has given, which is the one that sorts last.
+        self.ticket = NO_TICKET
         self._ssl = self._trust()
         self._sessions: dict[str, aiohttp.ClientSession] = {}
         self._gateways: dict[str, Gateway] = {}
@@ -458,6 +461,7 @@ class Stream(_Try):
         self.close()
         if "metadata" in self._trailer:
             _warn_of(self._trailer["metadata"].get(_WARNING, ()))
+            self._transport.ticket = max([self._transport.ticket, *self._trailer["metadata"].get(TICKET, ())])
         if "error" in self._trailer:
             raise _wire.error(self._trailer["error"])
         return False

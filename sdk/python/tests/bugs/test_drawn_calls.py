@@ -4,7 +4,6 @@ FORKYARD_SEED draws another sequence than CI's.
 """
 
 import contextlib
-import copy
 import dataclasses
 import os
 import random
@@ -12,9 +11,9 @@ import signal
 
 import pytest
 
-from forkyard import AsyncClient, AsyncSandbox, ForkyardError, NotFound, SandboxLost
-from forkyard._transport import Stream, Transport
+from forkyard import AsyncClient, AsyncSandbox, NotFound, SandboxLost
 
+from .late import held_requests
 from .rig import Cluster, until
 
 STEPS, MOST_BOXES = 300, 6
@@ -153,16 +152,11 @@ class Play:
 
     async def repeat(self):
         """Sends some requests again that have been answered. Whatever they are told, they must change nothing."""
-        # CO-1: such a try would end a pause.
-        paused = [box.handle.id for box in self.boxes if box.state == "paused"]
-        tries = [sent for sent in self.sent[-60:] if sent[2].get("target", {}).get("sandbox") not in paused]
-        for streams, method, request in self.random.sample(tries, min(len(tries), 12)):
-            with contextlib.suppress(ForkyardError):
-                if streams:
-                    async for _ in self.yard._transport.stream(method, request):
-                        pass
-                else:
-                    await self.yard._transport.call(method, request)
+        calls = self.sent[-60:]
+        for attempts in self.random.sample(calls, min(len(calls), 12)):
+            for request in attempts:
+                await request.much_later().deliver()
+                await request.deliver()
 
     async def compare(self):
         found = {info.id: (info.state, info.generation, info.labels) for info in await self.yard.sandboxes()}
@@ -176,26 +170,12 @@ class Play:
 
     @contextlib.contextmanager
     def recording(self):
-        call, stream, tries = Transport.call, Stream.__init__, {}
-
-        def note(transport, streams, method, request):
-            key = request.get("target", request).get("key")  # a client's own repeats must not change what is drawn
-            if transport is self.yard._transport:
-                tries.setdefault((method, key), (streams, method, copy.deepcopy(request)))
-
-        def noting_call(transport, method, request, **options):
-            note(transport, False, method, request)
-            return call(transport, method, request, **options)
-
-        def noting_stream(new, transport, method, request, *rest, **options):
-            note(transport, True, method, request)
-            stream(new, transport, method, request, *rest, **options)
-
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(Transport, "call", noting_call)
-            patch.setattr(Stream, "__init__", noting_stream)
+        calls = {}  # a client's own repeats must not change what is drawn
+        with held_requests(self.yard._transport) as held:
             yield
-        self.sent += tries.values()
+        for request in held:
+            calls.setdefault(request.call, []).append(request)
+        self.sent += calls.values()
 
 
 WEIGHTS = {

@@ -26,6 +26,7 @@ from forkyard import (
 )
 from forkyard._transport import Stream
 
+from .late import held_requests
 from .rig import BINARY, Cluster, until
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*no processes")
@@ -410,11 +411,19 @@ async def test_a_write_that_was_answered_as_lost_does_not_land_later(box, others
     assert await box.read("/f") == b"confirmed"
 
 
-@pytest.mark.known
-@pytest.mark.bug("CO-1", "'live' == 'paused'")
 async def test_a_late_try_ends_no_pause(box):
-    late = {"target": box._target(), "path": "/d"}
-    await box._transport.call("Guest/MakeDir", late)
+    """CO-1. The call after the pause costs no extra round trip."""
+    with held_requests(box._transport) as held:
+        await box.mkdir("/d")
+        await box.exec("true")
+        await box.read("/etc/passwd")
     await box.pause()
-    await box._transport.call("Guest/MakeDir", late)
+    for request in held:
+        await request.deliver()
     assert (await box.info()).state == "paused"
+
+    await box.resume()
+    await box.pause()
+    with held_requests(box._transport) as sent:
+        await box.exec("true")
+    assert len(sent) == 1
