@@ -72,8 +72,8 @@ func (p *proxy) take(method string) []func() {
 
 // passAnHour has the janitor forget every key, and makes the gateway's tickets as old.
 func (y *yard) passAnHour() {
-	for range 2 { // the receipt of a fork goes in two steps
-		must(0, y.ledger.Tidy(y.t.Context(), kvtest.At(time.Now().Add(3*ledger.ForkMemory))))
+	for _, later := range []time.Duration{0, 2 * ledger.ForkMemory} { // the receipt of a fork goes in two steps
+		must(0, y.ledger.Tidy(y.t.Context(), kvtest.At(time.Now().Add(later))))
 	}
 	y.gateway.tickets.age(time.Hour)
 }

@@ -61,7 +61,7 @@ async def test_calls_go_on_behind_a_proxy_that_passes_no_websockets(box, proxy):
     async with Relay(rewrite=rewrite) as relay, AsyncClient(relay.url, patience=0) as yard:
         for n in range(20):
             assert (await yard.sandbox(box.id).exec(f"echo {n}")).stdout == f"{n}\n"
-    assert asked and relay.posts == 20
+    assert asked and relay.posts == 21  # the first call is sent again with a ticket
 
 
 async def test_the_connection_needs_a_key():
@@ -107,4 +107,4 @@ async def test_a_burst_after_the_first_answer_waits_for_the_connection(box, monk
     async with Relay() as relay, AsyncClient(relay.url) as yard:
         await (handle := yard.sandbox(box.id)).stat("/")
         await asyncio.gather(*(handle.stat("/") for _ in range(200)))
-        assert relay.posts <= 17
+        assert relay.posts <= 2 + 16  # the first call is sent again with a ticket

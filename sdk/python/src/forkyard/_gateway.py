@@ -74,7 +74,7 @@ class Gateway:
         ticket, renewals = transport.ticket, 0
         while True:
             response = await self._post_dated(pool, path, kind, ticket, body, silence)
-            renewal = response.headers.get(STALE_TICKET)
+            renewal = response.headers.get(STALE_TICKET, "")
             if renewal and transport.ticket == ticket:  # it may sort later, if it is from before a restore
                 transport.ticket = renewal
             transport.ticket = max(transport.ticket, renewal or response.headers.get(TICKET, NO_TICKET))

@@ -27,7 +27,7 @@ class Held:
         return self.path, tuple(KEY.findall(self.body))
 
     def much_later(self):
-        """Returns it as the cluster would see it hours later: with a key that it does not know, and a ticket from long ago."""
+        """Returns it as the cluster would see it hours later: with an unknown key, and a ticket from long ago."""
         history, _, *rest = self.ticket.split("-") if "-" in self.ticket else ("", "")
         body = KEY.sub(lambda key: key[0][::-1], self.body)
         return dataclasses.replace(self, ticket="-".join([history, "1", *rest]), body=body)
