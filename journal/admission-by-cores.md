@@ -33,8 +33,22 @@ as the children's first commands share the cores. A fork with no `queue` is neve
 Only a fork's first group is judged so, and it is reserved before the others. Otherwise it could wait for the rest of its own fork, which starts only when all have room.
 
 ## Figures
-One host on two cores of a busy machine. Each cell is one run, so trust the counts and not the seconds.
+One host on two cores of a busy machine. Each cell is one run, so trust the counts and not the seconds. A command has about 0.06 s of work under `timeout 10`, unless its row says otherwise.
 
+| | 7865d2df | With admission |
+|---|---|---|
+| 1,000 commands at ten times the capacity: wrong; right a second | 856; 3.5 (on another machine) | 0; 29.6, against 24.8 at 1x and 27.8 at 2x |
+| A burst of 150 commands: wrong; seconds | 0; 5.7 | 0; 5.6 |
+| A burst of 600 in 50 sandboxes | 547; 15.9 | 0; 21.5 |
+| The same in 4 sandboxes | 331; 28.2 | 0; 19.8 |
+| The same with `start` | 552; 15.5 | 0; 19.2 |
+| 40 commands of 3 s under `timeout 30` | 33; 30.7 | 0; 65.6 |
+| 150 times `sleep 3`: seconds | 3.4 | 4.8 |
+| 240 forks of 8 with `queue=5`, 60 a second: started; the slowest answer, s | 205; 24.2 | 62; 5.5 |
+| The same, all at once | 179; 26.6 | 40; 5.5 |
+| 60 groups in 4 s: right; refused; wrong | 0; 0; 34 (on another machine) | 55; 5; 0 |
+
+The cost is in the row of `sleep`: a command counts in full until the meter has looked at it, so a small host starts about 80 sleepers a second.
 
 ## Wrong guesses
 - That the refusal of new groups after a backlog could stay as it was. It lasted for 5 s after the queue had emptied, so a program that ran a burst and then forked was refused by an idle host. It now ends with the queue, unless memory is short.
