@@ -1832,7 +1832,7 @@ type ForkRequest struct {
 	// It is a step of a build, which may have open egress where nothing else does.
 	BuildStep bool `protobuf:"varint,152,opt,name=build_step,json=buildStep,proto3" json:"build_step,omitempty"`
 	// The digests that the caller knows its snapshots by, by id. A key can give the id of one that has gone to another state.
-	// If that has happened, the call is NOT_FOUND.
+	// If that has happened, the call is NOT_FOUND. A grafted image's digest is under "image NAME", and one that has been replaced is ALREADY_EXISTS.
 	Digests map[string]string `protobuf:"bytes,170,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The call is ALREADY_EXISTS unless `image` still names one with this digest and spec.
 	OnlyIf        *Image `protobuf:"bytes,180,opt,name=only_if,json=onlyIf,proto3" json:"only_if,omitempty"`

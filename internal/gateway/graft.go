@@ -63,6 +63,9 @@ func (g *Gateway) graftedSource(ctx context.Context, req *api.ForkRequest) (sour
 		ask.Onto.Source = &api.Graft_Image{Image: image.Name}
 	}
 	sources, id, err := g.ledger.ReadGraft(ctx, ask)
+	if err == nil {
+		err = checkImageDigests(sources, req.Digests)
+	}
 	if err != nil {
 		return from, err
 	}

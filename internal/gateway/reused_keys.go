@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -16,11 +17,32 @@ func (g *Gateway) checkDigests(ctx context.Context, digests map[string]string) e
 		return invalid("a call has at most %d snapshots", maxGrafts+1)
 	}
 	for id, digest := range digests {
+		if strings.HasPrefix(id, imageDigestPrefix) {
+			continue
+		}
 		snap, err := g.ledger.GetSnapshot(ctx, id)
 		if err == nil && snap.Root.Digest().String() != digest {
 			return api.Errorf(api.NotFound, "the snapshot %s is gone, and its key has given that id to another state", id)
 		} else if err != nil && !errors.Is(err, ledger.ErrNotFound) { // which the call meets itself, unless it is a repeat
 			return err
+		}
+	}
+	return nil
+}
+
+// imageDigestPrefix comes before an image's name among a request's digests.
+const imageDigestPrefix = "image "
+
+// checkImageDigests fails if an image among a graft's sources is not the one that its caller knows by that name.
+func checkImageDigests(sources []ledger.Record, digests map[string]string) error {
+	for _, source := range sources {
+		image, ok := source.(*ledger.Image)
+		if !ok {
+			continue
+		}
+		known := digests[imageDigestPrefix+image.Name]
+		if known != "" && known != image.Root.Digest().String() {
+			return api.Renamed(image.Name)
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // requestHash is zero unless the key is to be checked. It leaves out limits, which a retry may work out anew, and input, which it may lack.
@@ -25,6 +26,10 @@ func requestNotes(id string, req *api.ExecRequest) map[string]uint64 {
 	}
 }
 
+// withoutSnapshot is the value of the note on a command's terminal, from level 4 on, if the command is to have no snapshot.
+// A note of its own would push other commands' keys out sooner.
+func withoutSnapshot(terminal uint64) uint64 { return ^terminal }
+
 // spawnKeyed is spawn, with what it takes to recognize a repeat of a key that its caller has chosen.
 func (t *Table) spawnKeyed(r *Run, id string, req *api.ExecRequest) error {
 	if req.CheckKey {
@@ -32,6 +37,9 @@ func (t *Table) spawnKeyed(r *Run, id string, req *api.ExecRequest) error {
 			return api.Errorf(api.Unavailable, "cannot note the command's key: %v", err)
 		}
 		notes := requestNotes(id, req)
+		if !req.Snapshot && t.Level >= level.Four {
+			notes["pty "+id] = withoutSnapshot(notes["pty "+id])
+		}
 		t.mu.Lock()
 		for name, value := range notes {
 			t.setNoteLocked(name, value)
@@ -56,7 +64,9 @@ func (t *Table) checkRequest(c *command, req *api.ExecRequest) error {
 	defer t.mu.Unlock()
 	for name, value := range notes {
 		first, known := t.noteLocked(name)
-		differs = differs || known && first != value
+		// A repeat may leave the snapshot out. One that added it would save a later state than the command's.
+		same := first == value || name == "pty "+id && !req.Snapshot && first == withoutSnapshot(value)
+		differs = differs || known && !same
 	}
 	if differs {
 		return api.Errorf(api.AlreadyExists, "the key %q has started another command; attach to it by that id for its result", id)

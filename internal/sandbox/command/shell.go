@@ -96,6 +96,24 @@ const (
 	putCommandBack = `{ command eval "${__forkyard_command-}" || :; unset __forkyard_command; } 2>/dev/null; `
 )
 
+// Only the resource limits that differ from those of a new command are saved, so that a fork's own limits reach the shell.
+// The options of ulimit are in the order of /proc/self/limits. The soft limit is set twice, as either limit may stand in the other's way.
+const (
+	noteLimits = `__forkyard_limits=; { while IFS= read -r __forkyard_line; do __forkyard_limits="$__forkyard_limits|$__forkyard_line"; done ` +
+		`</proc/self/limits; } 2>/dev/null; `
+	saveLimits = `for __forkyard_flag in - t f d s c m u n l v x i q e r R; do command read -r __forkyard_line || break; ` +
+		`case $__forkyard_limits in *"|$__forkyard_line"*) continue;; esac; for __forkyard_kind in S H S; do ` +
+		`command printf '! command ulimit -%s%s ' "$__forkyard_kind" "$__forkyard_flag"; ` +
+		`command ulimit "-$__forkyard_kind$__forkyard_flag" || command echo; done; done </proc/self/limits; `
+)
+
+// Under `set -k` any word like A=B is an assignment, in our lines too. So that option is off while they run, and is restored last.
+// That line also succeeds, as the last must under `set -e`.
+const (
+	setKeywordAside = `__forkyard_keyword=:; case $- in *k*) command set +k; __forkyard_keyword='command set -k';; esac; `
+	putKeywordBack  = `command echo "$__forkyard_keyword"; `
+)
+
 // followRename finds the new name of a directory that has been moved while the script was in it.
 const followRename = `[ . -ef "${PWD-}" ] || { __forkyard_was=${PWD-} __forkyard_old=${OLDPWD-}; command cd -P /proc/self/cwd; ` +
 	`case ${PWD:-/proc/} in /proc/*) PWD=$__forkyard_was;; esac; OLDPWD=$__forkyard_old; unset __forkyard_was __forkyard_old; }; `
@@ -143,17 +161,18 @@ func inShell(req *api.ExecRequest, uid uint32, specEnv map[string]string) string
 	const unsaved = ` 2>/dev/null || command echo "forkyard: the shell has not kept what this script changed, as it has no room, or another has begun since" >&2`
 	oneLine := strings.ReplaceAll(quote(req.Script), "\n", `'"$__forkyard_nl"'`)
 	note, check := followSpec(specEnv, req.Env)
-	return fmt.Sprintf(`__forkyard_nl=${IFS#??}; if [ -n "${BASH_VERSION-}" ]; then eval %[1]s; else eval %[2]s; fi; %[5]s`+
-		`__forkyard_save() { __forkyard_saved=1; `+setCommandAside+
+	return fmt.Sprintf(`__forkyard_nl=${IFS#??}; if [ -n "${BASH_VERSION-}" ]; then eval %[1]s; else eval %[2]s; fi; %[5]s%[8]s`+
+		`__forkyard_save() { __forkyard_saved=1; `+setCommandAside+setKeywordAside+
 		`trap '' XFSZ; unset __forkyard_lost; %[6]s`+followRename+
 		`command read __forkyard_latest <%[3]s-latest; [ "$__forkyard_latest" = "$$" ] && `+
-		`{ __forkyard_state %[3]s-scratch; command echo "$__forkyard_rest"; } >|"%[3]s-$((!__forkyard_at))" && command printf "$((!__forkyard_at))" 1<>%[3]s; }; `+
+		`{ __forkyard_state %[3]s-scratch; command echo "$__forkyard_rest"; %[9]s} >|"%[3]s-$((!__forkyard_at))" && `+
+		`command printf "$((!__forkyard_at))" 1<>%[3]s; }; `+
 		`__forkyard_at=0; trap '{ [ -n "${__forkyard_saved-}" ] || __forkyard_save; }`+unsaved+`' EXIT; `+
 		`{ echo $$ 1<>%[3]s-latest; [ ! -s %[3]s ] || `+
 		`{ read __forkyard_at <%[3]s; __forkyard_enter %[3]s-$__forkyard_at; command . %[3]s-$__forkyard_at; }; } 2>/dev/null; %[7]s`+putCommandBack+
 		// The script may set a trap of its own.
 		`eval %[4]s; { __forkyard_code=$?; __forkyard_save; }`+unsaved+`; { exit "$__forkyard_code"; } 2>/dev/null`,
-		quote(bashState), quote(posixState), shellFiles(req.Shell, uid)[0], oneLine, note, check, checkDirectory(req.Script))
+		quote(bashState), quote(posixState), shellFiles(req.Shell, uid)[0], oneLine, note, check, checkDirectory(req.Script), noteLimits, saveLimits+putKeywordBack)
 }
 
 const shellTagPrefix = "forkyard.shell-"

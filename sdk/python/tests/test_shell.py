@@ -157,3 +157,30 @@ async def test_a_script_keeps_its_turn_through_a_pause(box):
     await asyncio.wait([second], timeout=1)
     await box.write("/go", "")
     assert ((await first).stderr, await second) == ("", "1\n")
+
+
+@pytest.mark.parametrize("bash", [True, False])
+async def test_limits_that_a_script_has_changed_are_kept_and_a_forks_others_reach_it(box, bash):
+    """CW-9."""
+    if not bash:
+        await box.exec("rm /usr/bin/bash")
+    await said(box.shell(), "set -e; IFS=:; ulimit -Ss 4096; ulimit -t 900; ulimit -St 800")
+    (child,) = await (await box.snapshot()).fork(open_files=500)
+    show = "ulimit -Ss; ulimit -St; ulimit -Ht; ulimit -n"
+    for _ in range(2):
+        assert await said(child.shell(), show) == "4096\n800\n900\n500\n"
+    await said(child.shell(), "ulimit -Sn 600")
+    assert await said(child.shell(), "ulimit -n") == "600\n"
+
+
+async def test_no_option_changes_what_is_kept(yard, labels):
+    """CW-9. One bash that runs all the scripts is the reference."""
+    box = await yard.create(labels=labels, env={"SEED": "1"})
+    first = "X=100; declare -A M=([k]=v); f() { echo f; }; shopt -s nullglob; ulimit -f 9000; pushd /etc >/dev/null"
+    show = "echo $X $SEED ${M[k]} $SHELLOPTS /no*; f; ulimit -f; dirs; env | grep -c __forkyard || :"
+    for option in ["keyword", "allexport", "errexit", "nounset", "noclobber", "noglob", "posix", "physical"]:
+        shell, script = box.shell(option), f"{first}; set -o {option}"
+        await said(shell, script)
+        expected = (await box.exec(["bash", "-c", f"{script}; {show}"])).stdout
+        for _ in range(2):
+            assert (option, await said(shell, show)) == (option, expected)

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 
 class AsyncShell:
-    """A shell that keeps its directory, variables, functions, aliases, options and umask.
+    """A shell that keeps its directory, variables, functions, aliases, options, umask and resource limits.
 
     They are part of the sandbox's state, so its forks have them, under the same name.
     Jobs, traps and open files are not kept: what `&` starts runs on, but a later `wait` does not know it.

@@ -1,4 +1,4 @@
-"""What is left of CW-9."""
+"""CW-9."""
 
 import contextlib
 
@@ -9,7 +9,6 @@ from forkyard import ForkyardError
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("CW-9", "the later image")
 def test_a_mounted_image_is_that_of_its_handle(yard, labels):
     box = yard.create("base")
     first = box.snapshot().publish(labels["test"])
@@ -19,16 +18,18 @@ def test_a_mounted_image_is_that_of_its_handle(yard, labels):
         assert yard.create("base", mounts={"/m": first}).exec("test -e /m/later").exit_code, "the later image"
 
 
-@pytest.mark.bug("CW-9", "DID NOT RAISE")
 def test_a_repeat_adds_no_snapshot(yard):
     box = yard.create("base")
     box.exec("true", key="k")
     box.write("/later", "")
     with pytest.raises(ForkyardError):
         box.exec("true", key="k", snapshot=True)
+    box.exec("true", key="k")
+    saved = box.exec("true", key="saves", snapshot=True).snapshot
+    assert box.exec("true", key="saves", snapshot=True).snapshot == saved
+    box.exec("true", key="saves")
 
 
-@pytest.mark.bug("CW-9", "the next script")
 @pytest.mark.parametrize(("first", "second"), [("set -k; X=100", "echo $X"), ("ulimit -n 100", "ulimit -n")])
 def test_a_shell_goes_on_as_it_was(yard, first, second):
     shell = yard.create("base").shell()
