@@ -63,6 +63,8 @@ type observation struct {
 	switches uint64
 	wchan    string
 	frozen   bool // since then, so its timeout may be over
+	// firstRestart is what switches was when this wait was first observed, if it was in restart_syscall by then.
+	firstRestart uint64
 }
 
 func observe(tid int) (o observation) {
@@ -83,6 +85,9 @@ func observe(tid int) (o observation) {
 		return o
 	}
 	o.addTimes(tid)
+	if o.call.nr == unix.SYS_RESTART_SYSCALL {
+		o.firstRestart = o.switches
+	}
 	return o
 }
 

@@ -124,6 +124,8 @@ type sleep struct {
 	call
 	interrupted bool
 	deadline    int64 // of its relative timeout, if it has one
+	// switches is how often the thread had blocked when it was let go into the call.
+	switches uint64
 }
 
 // mayStandFor reports whether c, a restart_syscall, continues this sleep or a later one like it.
@@ -133,6 +135,7 @@ func (s *Sandbox) noteSleep(tid int, sl sleep) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if t, timed := sl.relative(); sl.interrupted && t.kind == keptByKernel && (timed || sl.nr == unix.SYS_CLOCK_NANOSLEEP) {
+		_, sl.switches = readSched(tid)
 		s.sleeps[tid] = sl
 	} else {
 		delete(s.sleeps, tid)
@@ -190,7 +193,7 @@ func prepareRestart(t *thread, known sleep, clock *schedClock) sleep {
 		switch {
 		case !known.mayStandFor(c):
 			c.nr = guessRestarted(t.TID, c, t.before.wchan)
-		case t.SleptOn:
+		case t.SleptOn, t.before.firstRestart == known.switches+1 && t.stoppedAsObserved(c):
 			return known
 		default:
 			c.nr = known.nr
@@ -246,10 +249,14 @@ func isSocketWait(wchan string) bool {
 
 // noteAsleepSince is for a thread that was stopped in a call.
 func (t *thread) noteAsleepSince(c call, clock *schedClock) {
-	// The observation is of this very sleep only if the stop is all that the thread has blocked for since.
-	if t.before.call.args == c.args && t.status.Uint("voluntary_ctxt_switches", 10) == t.before.switches+1 {
+	if t.stoppedAsObserved(c) {
 		t.asleepSince, _ = clock.asleepSince(t.before)
 	}
+}
+
+// stoppedAsObserved reports whether the observation is of this very sleep. It is if the stop is all that the thread has blocked for since.
+func (t *thread) stoppedAsObserved(c call) bool {
+	return t.before.call.args == c.args && t.status.Uint("voluntary_ctxt_switches", 10) == t.before.switches+1
 }
 
 // deadlineOf returns when a timeout of the thread's call ends. That may be late, but is never early.

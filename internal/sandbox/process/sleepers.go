@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -48,7 +50,7 @@ func (all *sleepers) look() {
 			o := observe(tid)
 			timed := o.lastRan != 0 && !isFrozenOutsideCall(tid)
 			if all.mu.Lock(); timed {
-				all.observed[tid] = o
+				all.observed[tid] = o.following(all.observed[tid])
 			}
 		}
 	}
@@ -65,6 +67,16 @@ func (all *sleepers) beforeFreeze(tid int, o observation) observation {
 	if ok && earlier.call == o.call && isFrozenOutsideCall(tid) {
 		earlier.switches, earlier.frozen = earlier.switches+1, true
 		return earlier
+	}
+	return o.following(earlier)
+}
+
+// following gives a wait that the kernel has restarted the start that was observed earlier. A signal that runs no handler causes
+// such a restart. The thread has then blocked once more, whereas a later call like it would have blocked twice.
+func (o observation) following(earlier observation) observation {
+	restarted := o.call.nr == unix.SYS_RESTART_SYSCALL && o.call.args == earlier.call.args && o.call.ip == earlier.call.ip
+	if restarted && earlier.lastRan != 0 && o.switches-earlier.switches <= 1 {
+		o.lastRan, o.cpu, o.firstRestart = earlier.lastRan, earlier.cpu, earlier.firstRestart
 	}
 	return o
 }
