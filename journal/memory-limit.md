@@ -42,7 +42,7 @@ real memory beyond the limit, which the host's policy offloads like any other. I
 ## What is not exact
 - A program can pass the limit between two looks: by a few milliseconds of allocation, or by up to two seconds if it had been idle and no call is under way.
   One that passes the limit and exits within that time is not killed, where it would have been without the pager.
-- Absent pages at the same address in two processes count once, even if they differ. A restore does not know which were shared.
+- Absent pages at the same address in two processes count once, unless each process had its page to itself ([why](bugs/workers-pass-the-limit.md)).
 - The exact count leaves out the kernel's memory, but for page tables. The rest is bounded by the cgroup's limit. Cgroup v1 refuses to lower that below what the group
   holds, so pipe buffers that were filled in the moment after copies were freed stay until they are closed.
 - A sandbox that is near its limit at a capture, an offload or a restore may pass it by what we took, and 1 MiB ([why](bugs/capture-unshares-workers.md)).

@@ -18,6 +18,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"ForksRaiseNoLimit":           testForksRaiseNoLimit,
 	"AllowanceEndsWithTheCopies":  testAllowanceEndsWithTheCopies,
 	"LimitCountsAllMemory":        testMemoryLimitCountsAllMemory,
+	"WorkersOwnPagesCount":        testWorkersOwnPagesCount,
 	"LimitSparesThoseWithinIt":    testMemoryLimitKillsNobodyWithinIt,
 	"OverrunEndsWholeSandboxes":   testOverrun,
 	"OverfillInOneCall":           testOverfillInOneCall,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -228,6 +229,7 @@ type survey struct {
 	private, dirty pages
 	paged          *pager.Stopped // nil if it has no such memory
 	present        uint64         // see presentBytes
+	distinct       pages          // see distinct.go
 }
 
 // survey may run for several processes at once.
@@ -251,6 +253,9 @@ func (c *capture) survey(space *addressSpace) (s survey, err error) {
 	}
 	if err == nil && c.count != nil {
 		s.present, err = presentBytes(space.pid)
+	}
+	if err == nil && c.count != nil && c.sandbox.level >= level.Four {
+		s.distinct, err = findDistinct(space, s)
 	}
 	return s, err
 }
@@ -288,7 +293,8 @@ func (c *capture) saveMemory(spaces map[*frozenProcess]*addressSpace) error {
 
 func (c *capture) saveContents(space, parent *addressSpace, s survey) error {
 	if c.count != nil {
-		c.count.addPresent(s.present, s.paged)
+		c.count.addPresent(s.present, space.paged, s.paged)
+		space.saveDistinct(s.distinct)
 	}
 	view, err := c.viewPaged(space, s)
 	if err != nil {

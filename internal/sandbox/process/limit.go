@@ -21,7 +21,7 @@ const oursInEach = 96 << 10
 // together have more than limit and UnsharedBytes. It calls killing first. The processes stand still meanwhile, and init must not
 // start commands. It calls counted while they still do. It returns how much of their memory is copies that the pager has made, and they have not written.
 //
-// In doubt it counts too little. Pages that the pager holds, and that were at the same address, count once, as they would after a fork.
+// In doubt it counts too little. Pages that the pager holds count as distinct.go says.
 func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, counted func()) (copied uint64, err error) {
 	f, err := s.freeze(ctx, false)
 	if err != nil {
@@ -41,7 +41,7 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, count
 		tables := v.process.threads[0].status.Uint("VmPTE", 10) << 10
 		pageTables += tables
 		ours += oursInEach // a zombie is not visited, and earns nothing
-		size, err := count.add(v.process.pid, stopped)
+		size, err := count.add(v.process.pid, v.paged, stopped)
 		if size += tables + sharedBytes(v.process.pid, v.maps); size > largest {
 			victim, largest = v.process, size
 		}
@@ -116,17 +116,17 @@ func (s *Sandbox) countAbsent() (bytes uint64, victim int) {
 
 // A memoryCount adds up the memory of stopped processes.
 type memoryCount struct {
-	held pages // by the pager
+	held heldCount
 	// copied is the part of present that is copies of those.
 	present, copied uint64
 }
 
-// add returns the size of one more process. stopped is nil if it has no paged memory.
-func (c *memoryCount) add(pid int, stopped *pager.Stopped) (size uint64, err error) {
+// add returns the size of one more process. space and stopped are nil if it has no paged memory.
+func (c *memoryCount) add(pid int, space *pager.Space, stopped *pager.Stopped) (size uint64, err error) {
 	if size, err = presentBytes(pid); err != nil {
 		return 0, err
 	}
-	return c.addPresent(size, stopped), nil
+	return c.addPresent(size, space, stopped), nil
 }
 
 // presentBytes is a process's share of its private pages. The kernel walks its page tables for that.
@@ -135,11 +135,11 @@ func presentBytes(pid int) (uint64, error) {
 	return rollup.Uint("Pss_Anon", 10) << 10, err
 }
 
-func (c *memoryCount) addPresent(size uint64, stopped *pager.Stopped) uint64 {
+func (c *memoryCount) addPresent(size uint64, space *pager.Space, stopped *pager.Stopped) uint64 {
 	if c.present += size; stopped != nil {
 		theirs, copies := stopped.Held()
-		origins := pages(theirs).union(nil)
-		c.held = c.held.union(origins)
+		origins := heldPages(theirs).origins()
+		c.held.add(origins, space.Distinct)
 		c.copied += min(copies, size) // those that it has shared since a fork are not all its own
 		size = less(size+origins.bytes(), copies)
 	}
@@ -191,7 +191,8 @@ func (r *restorer) countUnshared() error {
 	var chores []chore
 	for _, m := range r.members() {
 		l := r.layouts[m.Pid]
-		count.held, count.copied = count.held.union(l.paged()), count.copied+l.early.bytes()
+		count.held.add(l.paged(), l.distinct)
+		count.copied += l.early.bytes()
 		largest = max(largest, l.paged().bytes()+l.copied.bytes())
 		chores = append(chores, m.own(func(context.Context) error {
 			size, err := presentBytes(m.threads[len(m.threads)-1].TID)
@@ -201,7 +202,7 @@ func (r *restorer) countUnshared() error {
 	}
 	err := doChores(r.ctx, chores)
 	count.present = present.Load()
-	// Paged memory at one address counts once even if it differs, which can hide copies that are known to be ours.
+	// Paged memory at one address may count once even if it differs, which can hide copies that are known to be ours.
 	if unshared := max(less(count.total(), max(r.state.CountedBytes, largest)), uint64(r.copies.alikeCopies)*pageSize); unshared > noise {
 		r.sandbox.unshared.Store(unshared)
 	}

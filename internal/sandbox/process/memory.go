@@ -41,12 +41,14 @@ type layout struct {
 	patched pages
 	// early are the private and patched pages that it is given at once: if they are few, those that it is likely to touch.
 	early pages
+	// distinct are the pages that it shared with no other process.
+	distinct pages
 }
 
 func (l *layout) paged() pages { return l.base.union(l.own).union(l.private) }
 
 func (l *layout) sumAreas() {
-	*l = layout{areas: l.areas, early: l.early}
+	*l = layout{areas: l.areas, early: l.early, distinct: l.distinct}
 	for _, a := range l.areas {
 		l.base = l.base.addAll(a.base)
 		l.own = l.own.addAll(a.own)
@@ -127,7 +129,12 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 			if err != nil {
 				return nil, err
 			}
+			distinct, err := decodePages(area.Distinct, span{Start: area.Start, End: area.End})
+			if err != nil {
+				return nil, err
+			}
 			l.areas = append(l.areas, a)
+			l.distinct = l.distinct.addAll(distinct)
 			paged += a.base.bytes() + a.own.bytes() + a.private.bytes()
 		}
 		if allPaged += paged; allPaged > maxPaged {
@@ -275,6 +282,7 @@ func (r *restorer) fillAreas(m member, userfault *tracee.Call) ([]chore, error) 
 		return nil, err
 	}
 	r.spaces[m.Pid] = space
+	space.Distinct = l.distinct
 	if early := l.early.minus(l.patched); early != nil { // prime gives it the others
 		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, early)) })
 	}
@@ -423,13 +431,13 @@ func (r *restorer) remember() error {
 	s := r.sandbox
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var absent pages
+	var absent heldCount
 	for _, p := range r.state.Processes {
 		if p.Zombie {
 			continue
 		}
 		l := r.layouts[p.Pid]
-		absent = absent.union(l.paged())
+		absent.add(l.paged(), l.distinct)
 		last := &content{blob: r.blobs[p.Memory.Own-1], held: l.paged().union(l.copied)}
 		for _, a := range l.areas {
 			whole := pages{{Start: a.Start, End: a.End}}

@@ -137,18 +137,22 @@ func (v *visit) offload(ctx context.Context) error {
 		return err
 	}
 	// Each process would get its own copy of a shared page back. Small gaps between those are not worth a call each.
-	shared, err := stopped.Shared()
+	shared, err := pager.SharedPages(v.process.pid, stopped.Private())
 	if err != nil {
 		return err
 	}
 	kept = kept.union(pages(shared).coarse(smallArea))
-	return stopped.Offload(ctx, movable.union(adopted).minus(kept), func(ranges []span) error {
+	before := heldOrigins(stopped)
+	err = stopped.Offload(ctx, movable.union(adopted).minus(kept), func(ranges []span) error {
 		v.sandbox.absent.Add(writtenBytes(v.process))
 		for _, r := range ranges {
 			v.batch.Call(unix.SYS_MADVISE, r.Start, r.Size(), unix.MADV_DONTNEED)
 		}
 		return v.flush()
 	})
+	// It may have stored some even if it has failed.
+	v.paged.Distinct = heldOrigins(stopped).minus(before).union(v.paged.Distinct)
+	return err
 }
 
 // hasRoomForDescriptors reports whether the process may open the few that startPaging needs.

@@ -1241,7 +1241,9 @@ type Area struct {
 	// Those of the inherited and changed pages that have a delta.
 	Patched []uint64 `protobuf:"varint,12,rep,packed,name=patched,proto3" json:"patched,omitempty"`
 	// From level 3: pages of shared memory that were in the page tables.
-	Touched       []uint64 `protobuf:"varint,240,rep,packed,name=touched,proto3" json:"touched,omitempty"`
+	Touched []uint64 `protobuf:"varint,240,rep,packed,name=touched,proto3" json:"touched,omitempty"`
+	// From level 4: pages that no other process of the sandbox shared. It is left out where only one process is large.
+	Distinct      []uint64 `protobuf:"varint,13,rep,packed,name=distinct,proto3" json:"distinct,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1365,13 @@ func (x *Area) GetPatched() []uint64 {
 func (x *Area) GetTouched() []uint64 {
 	if x != nil {
 		return x.Touched
+	}
+	return nil
+}
+
+func (x *Area) GetDistinct() []uint64 {
+	if x != nil {
+		return x.Distinct
 	}
 	return nil
 }
@@ -1516,7 +1525,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"changed_ns\x18\x03 \x01(\x03R\tchangedNs\x124\n" +
-	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\xc7\x02\n" +
+	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\xe3\x02\n" +
 	"\x04Area\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1e\n" +
@@ -1533,7 +1542,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	" \x03(\x04R\tinherited\x12\x18\n" +
 	"\achanged\x18\v \x03(\x04R\achanged\x12\x18\n" +
 	"\apatched\x18\f \x03(\x04R\apatched\x12\x19\n" +
-	"\atouched\x18\xf0\x01 \x03(\x04R\atouchedB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
+	"\atouched\x18\xf0\x01 \x03(\x04R\atouched\x12\x1a\n" +
+	"\bdistinct\x18\r \x03(\x04R\bdistinctB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
 
 var (
 	file_internal_sandbox_process_state_state_proto_rawDescOnce sync.Once

@@ -9,7 +9,6 @@ from .rig import control, expect, same_after_a_fork, verdict
 pytestmark = pytest.mark.known
 
 
-@pytest.mark.bug("US-7", "after a fork: all live")
 def test_workers_are_kept_to_the_memory_limit(yard):
     program = """from multiprocessing import Pipe, Process
 def work(pipe):
@@ -40,7 +39,6 @@ open("/ready", "w"); time.sleep(600)"""
         expect("the small command", verdict(box.exec, ["python3", "-c", small]), "")
 
 
-@pytest.mark.bug("PS-6", "after a fork: late")
 def test_a_timeout_counts_from_the_start_of_its_call(yard):
     program = """import select
 def wait():

@@ -1,0 +1,46 @@
+package sandbox
+
+import (
+	"testing"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// workerPool has four forked workers, which share 24 MiB with their parent. Each runs the lines that ask is given.
+const workerPool = `exec python3 -c '
+import hashlib, multiprocessing, os, time
+shared, own = os.urandom(24 << 20), []
+def work(pipe):
+    while True: exec(pipe.recv()); pipe.send(1)
+pipes = []
+for _ in range(4):
+    ours, theirs = multiprocessing.Pipe()
+    if os.fork() == 0: work(theirs)
+    theirs.close(); pipes.append(ours)
+def ask(line):
+    for ours in pipes: ours.send(line); ours.recv()
+while True:
+    try: exec(open("/in").read()); ask("pass"); answer = "all live"
+    except (EOFError, OSError): answer = "killed"
+    with open("/out", "w") as out: print(answer, file=out)
+'`
+
+// US-7. Forked workers allocate at the same addresses, so those do not tell whose pages are whose.
+func testWorkersOwnPagesCount(t *testing.T, y *yard) {
+	const grow = `ask("own.append(os.urandom(1 << 20) * 24)")`
+	for name, interlude := range interludes {
+		t.Run(name, func(t *testing.T) {
+			b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 192}})
+			b.sh("mkfifo /in /out")
+			b.must(&api.ExecRequest{Target: key("python"), Script: workerPool, Background: true})
+			// Four workers with 24 MiB each fit, whether they read their pages, write them or replace them. With 48 MiB they do not.
+			for _, step := range []string{grow, `ask("hashlib.sha1(shared); hashlib.sha1(own[0])")`, `ask("own.clear()"); ` + grow, "pass"} {
+				b.tell(step)
+				equal(t, b.sh("cat /out"), "all live\n")
+				b = interlude(b, y)
+			}
+			b.tell(grow + "; [(ask(\"pass\"), time.sleep(0.1)) for _ in range(200)]")
+			equal(t, b.sh("timeout 60 cat /out"), "killed\n")
+		})
+	}
+}
