@@ -18,18 +18,6 @@ import (
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
-// Each save that leaves a new file adds a pack, and nothing gathers those of a running sandbox.
-func TestARecordHoldsTwentyThousandSaves(t *testing.T) {
-	if knownbug.Shows(t, "RK-2", `takes \d+ bytes, and the limit is`) {
-		return
-	}
-	packs := make([]pack.ID, 20000)
-	for i := range packs {
-		packs[i].Upload = pack.NewUploadID()
-	}
-	wantErr(t, "the last save", new(change).putRecord(&Sandbox{ID: childID(randomName(), 0), Root: rootIn(pack.NewUploadID(), packs...)}), nil)
-}
-
 // filling is a store that counts all that was ever put, as etcd does until its history is compacted.
 type filling struct {
 	kv.Store

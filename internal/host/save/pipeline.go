@@ -19,7 +19,11 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-const spareUploads = 5
+const (
+	spareUploads = 5
+	// mostUploads is how many earlier uploads a saved root may need. Each takes 14 bytes of a record, which lists two roots and may have 256 KiB.
+	mostUploads = 1024
+)
 
 // Ledger opens and closes the uploads of one incarnation.
 type Ledger interface {

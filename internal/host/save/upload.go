@@ -54,7 +54,7 @@ func (p *Pipeline) begin(ctx context.Context, options Options) (a *attempt, err 
 		a.Grow()
 	}
 	a.rewriter = snapshot.NewRewriter(p.config.Chunks, a.Uploader, pack.ID.IsScratch)
-	a.rewriter.Hurry = options.Hurry
+	a.rewriter.Hurry, a.rewriter.MostUploads = options.Hurry, mostUploads
 	return a, nil
 }
 

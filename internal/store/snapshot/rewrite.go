@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync"
@@ -50,6 +51,8 @@ type Rewriter struct {
 	// Hurry has a small root put in a few packs at once, the first while the rest is compressed. A store takes one
 	// object's bytes in turn.
 	Hurry bool
+	// MostUploads, if set, bounds how many earlier uploads a result reaches. See merge.go.
+	MostUploads int
 
 	reader Reader
 	sink   pack.Sink
@@ -77,15 +80,27 @@ func (w *Rewriter) Rewrite(ctx context.Context, root Root, known ...Root) (Root,
 	if root.IsZero() {
 		return root, nil
 	}
+	if merged := uploadsToMerge(w.MostUploads, root, known); len(merged) > 0 {
+		result, err := w.rewrite(ctx, root, known, func(id pack.ID) bool { return w.move(id) || merged[id.Upload] })
+		if err == nil || ctx.Err() != nil {
+			return result, err
+		}
+		// An old pack that cannot be read must not keep new state from being saved.
+		slog.Warn("a save does not merge its earlier uploads", "error", err)
+	}
+	return w.rewrite(ctx, root, known, w.move)
+}
+
+func (w *Rewriter) rewrite(ctx context.Context, root Root, known []Root, move func(pack.ID) bool) (Root, error) {
 	j := &rewrite{
-		Rewriter: w, allowed: map[pack.ID]bool{}, found: map[chunk.Hash]*link{},
+		Rewriter: w, move: move, allowed: map[pack.ID]bool{}, found: map[chunk.Hash]*link{},
 		nodes: map[pack.Ref]*node{}, listed: map[chunk.Hash]bool{}, held: heldPool.Open(),
 	}
 	defer j.held.Close()
 	var others []link
 	for _, r := range append([]Root{root}, known...) {
 		for _, id := range r.Packs {
-			j.allowed[id] = !w.move(id)
+			j.allowed[id] = !move(id)
 		}
 	}
 	for _, r := range known {
@@ -168,6 +183,7 @@ func (w *Rewriter) put(ctx context.Context, hash chunk.Hash, encoded []byte) (pa
 // rewrite is the state of one call of Rewrite.
 type rewrite struct {
 	*Rewriter
+	move    func(pack.ID) bool   // the Rewriter's, and the packs that this call merges
 	allowed map[pack.ID]bool     // beside the sink's packs, those that the result may reach
 	found   map[chunk.Hash]*link // copies that the result may use
 	nodes   map[pack.Ref]*node   // those that may have to move
@@ -211,8 +227,9 @@ func (j *rewrite) remember(l link) {
 // explore reads the nodes that have to move, a level at a time. In step with that it reads those of the known roots'
 // nodes that the new root lacks, for only below them can be the saved copies of what it has in other packs.
 func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
-	seen := map[chunk.Hash]bool{} // nodes in the new root, or already read in a known one
-	var shared map[pack.Ref]bool  // the unsaved nodes in overlapping blobs
+	seen := map[chunk.Hash]bool{}   // nodes in the new root, or already read in a known one
+	opened := map[chunk.Hash]bool{} // the latter alone
+	var shared map[pack.Ref]bool    // the unsaved nodes in overlapping blobs
 	j.offer(theirs)
 	for depth, spare := 0, spareLevels; len(ours) > 0 || len(theirs) > 0 && spare > 0; depth++ {
 		if depth > maxDepth {
@@ -238,8 +255,9 @@ func (j *rewrite) explore(ctx context.Context, ours, theirs []link) error {
 			return nil
 		}
 		for _, l := range theirs {
-			if l.Hash.IsNode() && !seen[l.Hash] {
-				read, seen[l.Hash] = append(read, l), true
+			// A node that is being merged cannot be used whole, but most of what lies below it can.
+			if l.Hash.IsNode() && (!seen[l.Hash] || l.reaches(j.move) && !opened[l.Hash]) {
+				read, seen[l.Hash], opened[l.Hash] = append(read, l), true, true
 			}
 		}
 		nodes, err := loadAll(ctx, j.reader, j.held, read, needed)
