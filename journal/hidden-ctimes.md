@@ -31,4 +31,9 @@ It hid no change. It lost for what it cost, and for what it made worse:
 - **It trades a steady difference for unsteady ones.** When an entry leaves the table, the file's `ctime` jumps with nothing having touched it. Processes disagree, unless each first write also writes to every process's header.
 - To be whole it needs that, a table without a bound, a place in snapshots, and the same at each restore. That would be a second record of every file's time, in assembly, for a case that Docker does not cure.
 
+## Checked again
+On a bare overlay on Linux 7.3, with and without `metacopy`, opening a lower file for writing changed its `ctime`. So did a `utimensat` that set the times which it already had, and `copy_file_range` from a lower file gave `EXDEV`.
+No call takes a `ctime`, and the clock that it comes from has no namespace. So the kernel's value cannot be kept, and only the hiding that lost above could show another. Both are now in the manual.
+The lost `mtime` after 4,096 other changes comes from a bound of ours, so it stays among the known issues.
+
 **The way round** is `git update-index --refresh`, or any `git status`, before `git diff-index` or `git apply --index`; or `core.trustctime=false`.

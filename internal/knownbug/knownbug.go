@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists.
+// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists, or a limit in docs/process-state.md.
 //
 //	func TestPipesKeepTheirBytes(t *testing.T) {
 //		if knownbug.Shows(t, "ST-1", `\d+ bytes are missing`) {

@@ -16,6 +16,11 @@ The scheduler's `sleep_start` would need `CONFIG_SCHEDSTATS`, and a rousing over
 Of eight waits of 3 s in a background job, which were frozen 0.1 to 1.3 s after they began, three were late by 0.1, 0.4 and 0.9 s, and the others by under 30 ms.
 If the freeze catches a thread in the microsecond between entering an identical later call and blocking in it, that call gets the earlier one's deadline.
 
+**Is there a fix?** It was argued that user space has none. Half of that holds. On Linux 7.3 with cgroup v1, a bare process was frozen 2 s into an `epoll_wait` of 777 s.
+While it was frozen, `se.exec_start` and `se.avg.last_update_time` had both moved to the freeze, and its timer had left `/proc/timer_list`. After the thaw the call gave `EINTR`.
+So nothing can be read afterwards, and no look beforehand can be late enough. But a stub in front of each timed wait could note its start on the thread's stack, with no look at all.
+That needs a new edition of the stubs at cancellation points, and has not been built. So the bug stays on the list.
+
 **Cost.** One read of `/proc` for each thread that a look finds newly asleep, and four if it has a timeout.
 
 **Test.** `TestAFreezeDoesNotStartATimeoutAfresh` in `internal/sandbox`, which failed without the fix. It was run on cgroup v1.

@@ -1,6 +1,6 @@
 # Letting threads go was taken to be instant
 
-**Ids.** PS-1 (which is J-4, the hang of `make random` with seed 279722445), PS-3 and PS-5. What is left of PS-3 is open, as PS-8. **Found by** the independent check of afa1f0ce.
+**Ids.** PS-1 (which is J-4, the hang of `make random` with seed 279722445), PS-3 and PS-5. What is left of PS-3, PS-8, has no fix, and is in the manual. **Found by** the independent check of afa1f0ce.
 
 **How it showed.**
 - PS-1: just after a first write in a fork, up to 163 of 900 readings showed a stopped process as running. The random test then asked a stopped worker, and waited for ever.
@@ -34,6 +34,18 @@ Letting all sleepers go before a running leader failed too. A signal roused one,
 - PS-8: a signal that arrives during a release, or while a capture lets a thread run out of the vDSO, can go to another thread.
 - The waits end after 1 s together, since a sandbox can starve its own threads.
 - A running leader can see its own sleeping threads as running. A restored thread that waits for a page counts as resting.
+
+**Why PS-8 has no fix.** A signal for a process waits in one queue. The kernel rouses the leader for it, but any thread that passes through the loop for signals first, with that signal unblocked, takes it.
+A thread leaves a ptrace stop through that loop. If we let it go with the signal blocked, it must unblock it later, and `sigprocmask` ends in the same loop. A bare C program with four threads shows both, on Linux 7.3 and two cores:
+
+| 2,000 signals, sent | Taken by another thread than the leader |
+|---|---|
+| to a process at rest | 0 |
+| just after `SIGCONT` | 1,020 |
+| while the other threads block and unblock the signal | 297 |
+
+Senders cannot all be held back, as timers are among them. That leaves taking the signal from the wrong thread and sending it again, which is the fix that failed above: the kernel does not say for whom a signal was.
+POSIX lets any thread that does not block a signal take it.
 
 **Cost.** A stop lasts until its sleepers have had a core, and running threads wait for that.
 
