@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,22 +11,28 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
+func TestTheReleasedSDKWorksBeforeTheLevelIsRaised(t *testing.T) {
+	c := startAs(t, release, "--hosts", "2")
+	c.Stop()
+	runReleasedTests(t, c.Dir, "tests/test_sdk.py", "tests/test_examples.py")
+}
+
 func TestTheReleasedSDKPassesItsTests(t *testing.T) {
-	runReleasedTests(t, "tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py")
+	runReleasedTests(t, t.TempDir(), "tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py", "tests/test_download.py")
 }
 
-func TestTheReleasedExamplesWork(t *testing.T) {
-	runReleasedTests(t, "tests/test_examples.py", "tests/test_download.py")
-}
-
-// runReleasedTests runs Python tests of the release, with its SDK. They start a cluster from its bin/forkyard, which here is this build.
-func runReleasedTests(t *testing.T, files ...string) {
+// runReleasedTests runs Python tests of the release, with its SDK. They start a cluster in dir from its bin/forkyard, which here is this build.
+func runReleasedTests(t *testing.T, dir string, files ...string) {
 	tree := treeOf(t, release)
 	binary, err := clustertest.Binary()
 	check(t, err)
 	root := t.TempDir()
 	sdk := filepath.Join(root, "sdk/python")
 	check(t, os.CopyFS(sdk, os.DirFS(filepath.Join(tree, "sdk/python"))))
+	// The changelog has operators take --e2b-allow off their command lines.
+	replaceIn(t, filepath.Join(sdk, "tests/conftest.py"), map[string]string{
+		`, "--e2b-allow", "harbor,inspect"`: "", `"--e2b-allow=harbor,inspect"`: "", "Path(name)": fmt.Sprintf("Path(%q)", dir),
+	})
 	check(t, os.Mkdir(filepath.Join(root, "bin"), 0o755))
 	check(t, os.Symlink(binary, filepath.Join(root, "bin/forkyard")))
 	check(t, os.Symlink(filepath.Join(clustertest.Checkout(), "scripts"), filepath.Join(root, "scripts")))
@@ -45,6 +52,19 @@ func runReleasedTests(t *testing.T, files ...string) {
 		t.Fatalf("the SDK under test is %s", from)
 	}
 	t.Log(run(sdk, append([]string{python, "-m", "pytest", "-q", "--durations=5"}, files...)...))
+}
+
+func replaceIn(t *testing.T, path string, replacements map[string]string) {
+	data, err := os.ReadFile(path)
+	check(t, err)
+	text := string(data)
+	for old, replacement := range replacements {
+		if strings.Count(text, old) != 1 {
+			t.Fatalf("%s does not have %s exactly once", path, old)
+		}
+		text = strings.Replace(text, old, replacement, 1)
+	}
+	check(t, os.WriteFile(path, []byte(text), 0o644))
 }
 
 func TestTheReleasedCommandWorks(t *testing.T) {

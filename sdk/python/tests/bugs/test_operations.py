@@ -79,15 +79,14 @@ def test_a_signal_to_every_process_of_a_cluster_is_not_scored(cluster):
     expect("after a signal to every process", run(descendants), "passed", "excused")
 
 
-@pytest.fixture(scope="module")
-def older():
-    """A build with an earlier version of process state, from this repository's history."""
+def build_of(commit):
+    """A build from this repository's history."""
     script = Path(__file__).parents[4] / "scripts" / "released.sh"
-    return Path(subprocess.check_output([script, "20b9ba74"], text=True).strip()) / "bin" / "forkyard"
+    return Path(subprocess.check_output([script, commit], text=True).strip()) / "bin" / "forkyard"
 
 
-def test_processes_survive_an_upgrade(cluster, older):
-    with mock.patch.object(rig, "BINARY", older):
+def test_processes_survive_an_upgrade(cluster):
+    with mock.patch.object(rig, "BINARY", build_of("20b9ba74")):  # which has an earlier version of process state
         box = keeper(cluster.start(), 1, 1)
     total = box.exec(ASK).stdout.strip()
     cluster.up.terminate()
@@ -95,8 +94,8 @@ def test_processes_survive_an_upgrade(cluster, older):
     expect("after an upgrade", verdict(cluster.start().sandbox(box.id).exec, ASK), total)
 
 
-def test_a_fork_goes_to_a_host_that_can_read_its_snapshot(cluster, older):
-    with mock.patch.object(rig, "BINARY", older), keeper(cluster.start(), 1, 1) as box:
+def test_a_fork_goes_to_a_host_that_can_read_its_snapshot(cluster):
+    with mock.patch.object(rig, "BINARY", build_of("7865d2df")), keeper(cluster.start(), 1, 1) as box:
         snapshot = box.snapshot()
 
     def fork(**limits):
