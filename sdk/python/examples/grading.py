@@ -26,8 +26,8 @@ with Client() as yard:
             for number, turn in enumerate(turns):
                 result = shell.run(turn, key=f"turn-{number}", timeout=60, keep=(6, 8))
                 print(f"{turn}: {result.stdout!r}, {result.cpu_seconds:.3f} s of CPU, {result.peak_memory >> 20} MiB")
-            with task.fork(files={"/repo": rollout.snapshot()}) as (grader,):
-                reward = int(grader.exec("sh /grade.sh", timeout=60).exit_code == 0)
+            # Only /repo is the rollout's. A grader that the platform holds up is run again in another fork.
+            reward = int(task.grade("sh /grade.sh", files={"/repo": rollout}, timeout=60).exit_code == 0)
             rollout.update(labels={"reward": str(reward)})
             print("Reward", reward)
 

@@ -27,6 +27,7 @@ from .services import Service
 from .shell import AsyncShell
 from .sync import Client, Command, Forward, Group, Prefetch, Run, Sandbox, Shell, Snapshot
 from .types import (
+    GRADING_BOUND,
     Change,
     Collected,
     CommandInfo,
@@ -37,6 +38,7 @@ from .types import (
     Load,
     Log,
     LogEntry,
+    LossBound,
     Network,
     Outcome,
     Output,
@@ -45,12 +47,14 @@ from .types import (
     Saved,
     SnapshotInfo,
     Spec,
+    Stalls,
     Startup,
     Status,
     Usage,
 )
 
 __all__ = [
+    "GRADING_BOUND",
     "AlreadyExists",
     "AsyncClient",
     "AsyncCommand",
@@ -82,6 +86,7 @@ __all__ = [
     "Load",
     "Log",
     "LogEntry",
+    "LossBound",
     "Network",
     "NotFound",
     "OutOfMemory",
@@ -100,6 +105,7 @@ __all__ = [
     "Snapshot",
     "SnapshotInfo",
     "Spec",
+    "Stalls",
     "Startup",
     "Status",
     "Unauthenticated",

@@ -137,6 +137,7 @@ class Follower:
         if "started" in event:
             self._note_start(event["started"])
         elif "exit" in event:
+            command._check_bound(event["exit"])
             command._exit = event["exit"]
         else:
             for stream in STREAMS:
@@ -154,8 +155,9 @@ class Follower:
         if self._transport.delays and command.pid is None:
             self._transport.delays.waited_since(command._made + int(started.get("stalled", {}).get("ownUs", 0)) / 1e6)
         if command.pid is None:
-            command._uncompared = int(started.get("fed", 0))
+            command._uncompared, command._heard_start = int(started.get("fed", 0)), time.monotonic()
         command.pid = started.get("pid", 0)
+        command._note_bound(self._request, started)
         if command._started:
             command._started.set()
         for stream in STREAMS:
@@ -177,9 +179,11 @@ class Follower:
         if isinstance(error, LimitExceeded) and self._command._missed_by_fault and START_IS_GONE in str(error):
             exit, error = error._exit, Interrupted(f"{error}, and a fault kept this caller from that")
             error._exit = exit
+        if error._exit is not None and not isinstance(error, Interrupted):
+            self._command._check_bound(error._exit)
         if error._exit is not None or isinstance(error, Interrupted):
             result = self._command._result({"code": -1} if error._exit is None else error._exit)
-            error.stalled = result.stalled
+            error.stalled, error.stalled_by = result.stalled, result.stalled_by
             if isinstance(error, Interrupted | LimitExceeded):
                 error.result = result
         raise error

@@ -61,6 +61,8 @@ _POOLS = {
 _UNLIMITED = ("probe", "slow")
 #: For a call whose length depends on the size of the cluster or of an image.
 VERY_SLOW = 24 * 3600.0
+#: `call` adds this to the answer to an Input: the seconds that its last try spent outside the host.
+ON_THE_WAY = "onTheWay"
 
 #: What this process has of its parent's clients, kept so that it is never collected.
 _inherited: list[object] = []
@@ -258,6 +260,8 @@ class Transport:
                     with _Try(self, request) as attempt:
                         response = await attempt.post(method, "application/json", body, slow)
                         answer: Message = json.loads(await response.read())
+                        if "handledUs" in answer:  # earlier tries are in heldUs
+                            answer[ON_THE_WAY] = time.monotonic() - tried_at - int(answer["handledUs"]) / 1e6
                         if not (is_input and attempt._gateway.hung_until > tried_at):
                             return answer
                         held_since = held_since or tried_at

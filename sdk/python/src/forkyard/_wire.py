@@ -11,7 +11,7 @@ from types import UnionType
 from typing import Any, Literal, TypeVar, cast, get_args, get_origin, get_type_hints
 
 from . import errors
-from .types import FileInfo, Log, LogEntry, Result, Saved
+from .types import FileInfo, Log, LogEntry, Result, Saved, Stalls
 
 T = TypeVar("T")
 Message = dict[str, Any]
@@ -115,16 +115,25 @@ def _convert(hint: Any, value: Any) -> Any:
     return decode(hint, value or {})
 
 
+def stalls(stalled: Message) -> Stalls:
+    """Converts a Stalled. Only the names of its causes end in "Us"."""
+    found = Stalls({name[:-2]: int(us) / 1e6 for name, us in stalled.items() if name.endswith("Us")})
+    taken = sum(seconds for cause, seconds in found.items() if cause != "own")
+    found.total = max(int(stalled.get("totalMicros", 0)) / 1e6, taken)
+    found.since_start = int(stalled.get("sinceStartMicros", 0)) / 1e6
+    found.connection_cut = stalled.get("connectionCut", False)
+    return found
+
+
 def result(exit: Message, stdout: bytes, stderr: bytes) -> Result:
     """Converts an Exit."""
-    stalled = exit.get("stalled", {})
     return Result(
         exit_code=exit.get("code", 0),
         stdout_bytes=stdout,
         stderr_bytes=stderr,
         signal=exit.get("signal", 0),
         snapshot=exit.get("snapshot", {}).get("id"),
-        stalled_by={name[:-2]: int(us) / 1e6 for name, us in stalled.items() if name.endswith("Us")},
+        stalled_by=stalls(exit.get("stalled", {})),
         oom_kills=exit.get("oomKills", 0),
         hint=exit.get("hint", ""),
         output_cut=exit.get("outputCut", False),

@@ -13,17 +13,20 @@ from contextlib import aclosing
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _input, _wire
+from ._bounds import has_bound
 from ._follower import STREAMS, Follower
 from ._keys import derived_key
-from ._transport import Delays, warn_if_untried
+from ._transport import ON_THE_WAY, Delays, warn_if_untried
 from ._wire import Message
-from .errors import ForkyardError, Interrupted, Invalid, SandboxLost, Unavailable
+from .errors import ForkyardError, Incompatible, Interrupted, Invalid, SandboxLost, Unavailable
 from .types import Output, Result
 
 if TYPE_CHECKING:
     from .sandbox import AsyncSandbox
 
 OnText = Callable[[str], object]
+#: Input that reaches its host within this many seconds has lost no time.
+_ROUND_TRIP = 0.25
 
 
 async def _call_back(output: AsyncGenerator[Output, None], callbacks: dict[str, OnText | None]) -> None:
@@ -32,6 +35,12 @@ async def _call_back(output: AsyncGenerator[Output, None], callbacks: dict[str, 
         async for piece in output:
             if (callback := callbacks[piece.stream]) and (text := decoders[piece.stream].decode(piece.data)):
                 callback(text)
+
+
+def _seconds_on_host(exit: Message) -> float:
+    """Returns how long after its start a command's exit was ready to be sent."""
+    parts = exit.get("timing", {}).get("runUs", 0), exit["endingUs"], exit.get("stalled", {}).get("pauseUs", 0)
+    return sum(map(int, parts)) / 1e6
 
 
 class AsyncCommand:
@@ -56,11 +65,20 @@ class AsyncCommand:
         self._uncompared = 0
         # When input was sent that is on its way, or was slow and may have come too late.
         self._input_sent: float | None = None
+        # The sends that are under way, each with when it began.
+        self._sending: dict[asyncio.Future[None], float] = {}
+        # For how long its input was delayed in all, and the host's verdict if it heard that only after the end.
+        self._input_delay = 0.0
+        self._late_stalled: Message | None = None
         # Set once it has started, if somebody waits for that.
         self._started: asyncio.Event | None = None
         # Until when its host keeps all output for a first caller, and whether a fault has made one too late.
         self._awaited_until = 0.0
         self._missed_by_fault = False
+        # When this handle heard that it had started, if a provider counts delays.
+        self._heard_start = 0.0
+        # Its host has said that it has a bound on lost time.
+        self._is_bounded = False
         # Tells its host that a caller has gone on purpose.
         self._leaving: asyncio.Task[None] | None = None
 
@@ -69,12 +87,15 @@ class AsyncCommand:
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy reads the output from its start."""
-        return AsyncCommand, (self._sandbox, self.id), {"pid": self.pid, "_generation": self._generation}
+        state = {"pid": self.pid, "_generation": self._generation, "_is_bounded": self._is_bounded}
+        return AsyncCommand, (self._sandbox, self.id), state
 
     async def __aiter__(self) -> AsyncIterator[Output]:
         async with aclosing(self._follow("Attach", {"command": self.id})) as pieces:
             async for piece in pieces:
                 yield piece
+        if self._is_bounded and (self._sending or self._late_stalled):
+            await self.wait()
 
     async def wait(self, *, on_stdout: OnText | None = None, on_stderr: OnText | None = None) -> Result:
         """Waits for the command to end. The callbacks get the output that this handle has not yet seen."""
@@ -96,14 +117,18 @@ class AsyncCommand:
         """Sets the size of its terminal."""
         await self._call("Resize", window={"rows": rows, "cols": cols})
 
-    async def _call(self, method: str, key: str | None = None, /, **fields: Any) -> None:
-        await self._sandbox._call(f"Guest/{method}", 0, key, generation=self._generation, command=self.id, **fields)
+    async def _call(self, method: str, key: str | None = None, /, **fields: Any) -> Message:
+        generation = self._generation
+        return await self._sandbox._call(f"Guest/{method}", 0, key, generation=generation, command=self.id, **fields)
 
     async def _send_input(self, key: str | None = None, /, **fields: Any) -> None:
         sent = self._input_sent = self._input_sent or time.monotonic()
         may_have_missed = False
+        settled = asyncio.get_running_loop().create_future()
+        self._sending[settled] = time.monotonic()
         try:
-            await self._call("Input", key, **fields)
+            answer = await self._call("Input", key, **fields)
+            await self._report_delay(answer.get(ON_THE_WAY, 0))
             may_have_missed = fields["close"]  # which succeeds even after the end
         except (Invalid, Interrupted, Unavailable):  # the exit may have left just before this interrupted it
             may_have_missed = True
@@ -111,16 +136,33 @@ class AsyncCommand:
         finally:
             if not may_have_missed or time.monotonic() - sent < Delays.PROMPT:
                 self._input_sent = None
+            del self._sending[settled]
+            settled.set_result(None)
+
+    async def _report_delay(self, seconds: float) -> None:
+        """Only the caller can know that input was slow to arrive. The host counts that as time that was lost."""
+        if seconds > _ROUND_TRIP:
+            self._input_delay += seconds
+            answer = await self._call("Input", delayedUs=int(self._input_delay * 1e6))
+            self._late_stalled = answer.get("stalled", self._late_stalled)
 
     async def _was_starved(self, exit: Message | None) -> bool:
-        """Tells the host of input that was on its way while the command ended for want of it, which interrupts that."""
+        """Reports whether slow input has interrupted a command that had ended before its host heard of that."""
+        if exit is None:
+            return False
         sent, self._input_sent = self._input_sent, None
-        if sent and exit and exit.get("wantedInput") and not exit.get("stalled", {}).get("interrupted"):
+        if sent and exit.get("wantedInput") and not exit.get("stalled", {}).get("interrupted"):
             try:
                 await self._call("Input", heldUs=int((time.monotonic() - sent) * 1e6))
             except Interrupted:
                 return True
-        return False
+        if slow := [send for send, began in self._sending.items() if time.monotonic() - began > _ROUND_TRIP]:
+            await asyncio.wait(slow)
+        late, self._late_stalled = self._late_stalled, None
+        if late is None:
+            return False
+        exit["stalled"] = late
+        return bool(late.get("interrupted"))
 
     async def _feed(self, pieces: AsyncIterator[bytes], close: bool = True) -> None:
         """Sends its input until it takes no more. The sandbox compares what an earlier caller has sent already."""
@@ -196,8 +238,26 @@ class AsyncCommand:
             self._exit = None
             return await self._finish("Attach", {"command": self.id}, None, None)
         assert self._exit is not None
+        if delays and method == "Exec" and "endingUs" in self._exit:
+            delays.waited_since(self._heard_start + _seconds_on_host(self._exit))
         warn_if_untried(self._sandbox.id, self._exit.get("snapshot", {}))
         return self._result(self._exit)
+
+    def _note_bound(self, request: Message, started: Message) -> None:
+        """An older gateway or host drops the fields that it does not know, so only the answer shows that."""
+        if "maxLostUs" in request and not self._is_bounded and not has_bound(started):
+            raise Incompatible(
+                f"command {self.id} was started without its max_lost, as a gateway or host is too old for that"
+            )
+        self._is_bounded |= has_bound(started)
+
+    def _check_bound(self, exit: Message) -> None:
+        if self._is_bounded and not has_bound(exit):
+            error = Interrupted(
+                f"command {self.id} has lost its max_lost: it was saved below level 4, or moved to an old host"
+            )
+            error._exit, error.result = exit, self._result(exit)
+            raise error
 
     def _result(self, exit: Message) -> Result:
         if exit.get("outputCut"):

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from .types import Outcome, Result, Saved
+from .types import Outcome, Result, Saved, Stalls
 
 
 class ForkyardError(Exception):
@@ -27,6 +27,7 @@ class ForkyardError(Exception):
         self.stderr = ""
         #: From a command that has ended, the seconds that it lost, as in `Result`.
         self.stalled = 0.0
+        self.stalled_by = Stalls()
         self._on_hold = False
         self._etcd_away = False
         self._own = False
@@ -56,6 +57,7 @@ class CommandTimeout(ForkyardError):
 class Interrupted(ForkyardError):
     """A fault of the cluster held the command up while its clocks ran, or cost some of its input or output.
 
+    Or the command lost more time than its `max_lost`.
     Do not score it, whatever its exit code.
     """
 
@@ -91,7 +93,7 @@ class Unauthenticated(ForkyardError):
 
 
 class Incompatible(ForkyardError):
-    """No host's CPU and kernel can run the snapshot, or its processes cannot be restored."""
+    """No host's CPU and kernel can run the snapshot, its processes cannot be restored, or the cluster is too old."""
 
 
 class AlreadyExists(ForkyardError):

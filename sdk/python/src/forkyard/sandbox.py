@@ -10,7 +10,8 @@ from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from . import _copy, _input, _wire
+from . import _copy, _grading, _input, _wire
+from ._bounds import encode_bound
 from ._input import Input
 from ._keys import key_or_new
 from ._transport import new_key, warn_if_untried
@@ -21,7 +22,18 @@ from .grafts import Grafts, digests_of, encode_grafts
 from .ports import AsyncForward
 from .services import Services, encode_services
 from .shell import AsyncShell
-from .types import Change, CommandInfo, FileInfo, Image, Log, Result, SandboxInfo, SnapshotInfo
+from .types import (
+    GRADING_BOUND,
+    Change,
+    CommandInfo,
+    FileInfo,
+    Image,
+    Log,
+    LossBound,
+    Result,
+    SandboxInfo,
+    SnapshotInfo,
+)
 
 if TYPE_CHECKING:
     from .client import AsyncClient
@@ -103,6 +115,7 @@ class AsyncSandbox(Uncopied):
         command: str | Sequence[str],
         *,
         timeout: float | None = None,
+        max_lost: float | LossBound | None = None,
         stdin: Input = b"",
         key: str | None = None,
         keep: tuple[int, int] | None = None,
@@ -124,12 +137,15 @@ class AsyncSandbox(Uncopied):
         `logged=False` keeps it out of `log`, which descendants inherit.
 
         Args:
+            max_lost: If the platform takes more than these seconds from it while it runs, for any cause, Interrupted
+                is raised when it ends, whatever its exit code. Its sandbox has a higher CPU weight meanwhile.
             stdin: Text or bytes of any size. An open file or an iterable is sent as the command reads it.
             key: The command's id in this sandbox. A call with it from any process gives this one's result, and runs
                 nothing. For another command that is AlreadyExists.
             keep: Only so many bytes from the head and the tail of each output, with a line between for the rest.
         """
         fields = _setting(env, cwd, user) | present(maxOutput=max_output, snapshot=snapshot or None)
+        fields |= encode_bound(max_lost)
         if not logged:
             fields["unlogged"] = True
         return await self._exec(command, timeout, stdin, key, keep, on_stdout, on_stderr, fields)
@@ -164,6 +180,7 @@ class AsyncSandbox(Uncopied):
         command: str | Sequence[str],
         *,
         timeout: float | None = None,
+        max_lost: float | LossBound | None = None,
         stdin: Input = b"",
         key: str | None = None,
         env: Strings | None = None,
@@ -174,10 +191,14 @@ class AsyncSandbox(Uncopied):
         pty: tuple[int, int] | None = None,
         logged: bool = True,
     ) -> AsyncCommand:
-        """Starts a command in the background, on a terminal of `pty=(rows, cols)` if asked."""
+        """Starts a command in the background, on a terminal of `pty=(rows, cols)` if asked.
+
+        With `max_lost`, as in `exec`, waiting for it or iterating over it raises Interrupted at its end.
+        """
         window = pty and {"rows": pty[0], "cols": pty[1]}
         data, pieces = _input.split(stdin)
         request = _command(command, timeout, data, key) | _setting(env, cwd, user) | {"unlogged": not logged}
+        request |= encode_bound(max_lost)
         started = await self._start(request | present(keepStdin=keep_stdin or bool(pieces), pty=window), key)
         if pieces:
             await started._kill_unless(started._feed(pieces, close=not (keep_stdin or pty)), key is not None)
@@ -520,6 +541,46 @@ class AsyncSnapshot(Uncopied):
             snapshot=self.id, count=n, orFilesOnly=or_files_only or None, grafts=encode_grafts(files, mounts)
         ) | present(digests=digests_of(files, mounts, self))
         return await self._client._fork(source, spec, labels, ttl, host, queue, key)
+
+    async def grade(
+        self,
+        command: str | Sequence[str],
+        *,
+        files: Grafts | None = None,
+        mounts: Grafts | None = None,
+        attempts: int = 3,
+        max_lost: float | LossBound = GRADING_BOUND,
+        timeout: float | None = None,
+        stdin: bytes | str = b"",
+        keep: tuple[int, int] | None = None,
+        env: Strings | None = None,
+        cwd: str | None = None,
+        user: str | None = None,
+        labels: Strings | None = None,
+        network: Egress | None = None,
+        services: Services | None = None,
+        queue: float | None = None,
+    ) -> Result:
+        """Runs a command in a fresh fork, with a bound on the time that it may lose, and destroys the fork.
+
+        After Interrupted or SandboxLost it tries again in another fork, and raises that once it has made `attempts`.
+        By default an attempt may lose a second, or a tenth of its time if that is more.
+        One whose output may have been cut counts as interrupted.
+        A source in `files` or `mounts` may also be a sandbox. It is snapshotted once, and that is deleted at the end.
+        The other arguments are those of `fork` and `AsyncSandbox.exec`.
+        """
+        forking = {"labels": labels, "network": network, "services": services, "queue": queue}
+        setting: Message = {"timeout": timeout, "keep": keep, "env": env, "cwd": cwd, "user": user}
+        _command(command, timeout, keep=keep)  # so that bad arguments are refused before anything is made
+        if not encode_bound(max_lost):
+            raise Invalid("a grade needs a bound on lost time; leave max_lost out for the usual one")
+        if not isinstance(stdin, str | bytes):
+            raise Invalid("a grader's stdin is text or bytes, as each attempt reads all of it")
+
+        async def run(grader: AsyncSandbox) -> Result:
+            return await grader.exec(command, max_lost=max_lost, stdin=stdin, **setting)
+
+        return await _grading.grade(self, run, attempts, files, mounts, forking)
 
     async def info(self) -> SnapshotInfo:
         """Reads the snapshot's record."""

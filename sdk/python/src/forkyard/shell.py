@@ -6,10 +6,11 @@ import asyncio
 import os
 from typing import TYPE_CHECKING, Any
 
+from ._bounds import encode_bound
 from ._input import Input
 from ._wire import Message
 from .command import OnText
-from .types import Result
+from .types import LossBound, Result
 
 if TYPE_CHECKING:
     from .sandbox import AsyncSandbox
@@ -40,6 +41,7 @@ class AsyncShell:
         script: str,
         *,
         timeout: float | None = None,
+        max_lost: float | LossBound | None = None,
         stdin: Input = b"",
         key: str | None = None,
         keep: tuple[int, int] | None = None,
@@ -51,6 +53,6 @@ class AsyncShell:
 
         `exit` ends only the script. One that is killed, as at its timeout, leaves the shell as it was before.
         """
-        fields = self._first | {"shell": self.name, "unlogged": not logged}
+        fields = self._first | {"shell": self.name, "unlogged": not logged} | encode_bound(max_lost)
         async with self._turns.setdefault(os.getpid(), asyncio.Lock()):
             return await self._sandbox._exec(script, timeout, stdin, key, keep, on_stdout, on_stderr, fields)

@@ -180,6 +180,7 @@ class Snapshot(_Twin[AsyncSnapshot]):
         return _run(self._inner.diff(later if isinstance(later, str) else later.id))
 
     fork = _wrapping(AsyncSnapshot.fork, lambda self, group: Group(Sandbox(self._client, child) for child in group))
+    grade = _blocking(AsyncSnapshot.grade)
     info = _blocking(AsyncSnapshot.info)
     log = _blocking(AsyncSnapshot.log)
     publish = _blocking(AsyncSnapshot.publish)

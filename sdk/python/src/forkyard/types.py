@@ -231,6 +231,37 @@ class Output:
 
 
 @dataclass(frozen=True)
+class LossBound:
+    """A value for `max_lost`: so many seconds, or that share (0 to 1) of the command's time if that is more."""
+
+    seconds: float
+    share: float = 0.0
+
+
+#: What `grade` and the providers' graders may lose.
+GRADING_BOUND = LossBound(seconds=1.0, share=0.1)
+
+
+class Stalls(dict[str, float]):
+    """The seconds that a command lost, by cause: "fence", "store", "host", "cpu", "queue", "pause" or "own".
+
+    Its timeout stood still for all but "own", which is when the sandbox was held for what it did itself.
+    """
+
+    #: All that the platform took: from the command, or from its sandbox since the previous result if that is more.
+    #: So it also covers background jobs, and pauses between commands.
+    total: float = 0.0
+    #: What the platform took while the command ran. `max_lost` bounds this.
+    since_start: float = 0.0
+    #: The platform cut a connection of its sandbox during the command, or since the previous result.
+    connection_cut: bool = False
+
+    def __repr__(self) -> str:
+        more = "".join(f", {name}={value}" for name, value in vars(self).items() if value)
+        return f"Stalls({dict(self)}{more})"
+
+
+@dataclass(frozen=True)
 class Result:
     """How a command ended. A non-zero exit is a result, not an error."""
 
@@ -241,9 +272,8 @@ class Result:
     signal: int = 0
     #: The id of the snapshot that `exec(snapshot=True)` took.
     snapshot: str | None = None
-    #: The seconds that it lost, by cause: "fence", "store", "host", "cpu", "queue", "pause" or "own".
-    #: Its timeout stood still for all but "own", which is when the sandbox was held for what it did itself.
-    stalled_by: dict[str, float] = field(default_factory=dict, compare=False)
+    #: The seconds that it lost by cause, their `total`, and whether a connection was cut.
+    stalled_by: Stalls = field(default_factory=Stalls, compare=False)
     #: How many of the sandbox's processes were killed at its memory limit meanwhile.
     oom_kills: int = 0
     #: A likely cause of its failure that its own output does not give, such as closed egress.

@@ -143,3 +143,36 @@ async def test_short_stalls_of_a_gateway_add_up(cluster):
             await trial.exec("true")
     finally:
         await trial.stop()
+
+
+async def test_short_stalls_that_hold_only_exits_add_up(cluster):
+    """CW-7. Each command starts at once, and ends while the gateway stands still."""
+    cluster.start()
+    trial = Trial(Container(image="base", command=IDLE), {})
+    await trial.start("stuttering", None, shared=False)
+    begun = asyncio.Event()
+    for _ in range(6):
+        begun.clear()
+        running = asyncio.ensure_future(
+            trial.as_docker(lambda box: box.exec("echo; sleep 0.2", on_stdout=lambda _: begun.set()))
+        )
+        await begun.wait()
+        with stopped(cluster.pid("gateway")):
+            await asyncio.sleep(0.7)
+        await running
+    trial.note_timeout()
+    with pytest.raises(ForkyardError, match="held it up"):
+        await trial.exec("true")
+    await trial.stop()
+
+
+async def test_a_timeout_is_scored_though_a_job_has_kept_the_output_open(cluster):
+    """CW-7. The host waits two seconds for the output of this command."""
+    cluster.start()
+    trial = Trial(Container(image="base", command=IDLE), {})
+    await trial.start("lingering", None, shared=False)
+    trial._timed_from -= 9999  # so that a busy machine is no excuse
+    await trial.exec("while echo; do sleep 0.1; done &")
+    trial.note_timeout()
+    await trial.exec("true")
+    await trial.stop()

@@ -13,6 +13,7 @@ import pytest
 
 from forkyard import AsyncClient, AsyncSandbox, NotFound, SandboxLost
 
+from .drawn_bounds import Bounds
 from .late import held_requests
 from .rig import Cluster, until
 
@@ -192,9 +193,11 @@ async def test_drawn_calls_do_as_the_model_does(seed):
         onlooker = cluster.start()
         async with AsyncClient() as yard:
             play = Play(cluster, onlooker, yard, seed)
+            bounds = Bounds(play, seed)
             for step in range(STEPS):
                 name = play.random.choices(list(WEIGHTS), list(WEIGHTS.values()))[0] if play.boxes else "create"
                 print(step, name)
                 with contextlib.nullcontext() if name == "repeat" else play.recording():
                     await getattr(play, name)()
                 await play.compare()
+                await bounds.step()
