@@ -60,6 +60,16 @@ async def test_a_trial_from_a_snapshot_has_its_own_limits(trial):
         await other.stop()
 
 
+async def test_a_disk_that_has_room_again_is_remembered(trial):
+    """CN-10."""
+    filling = asyncio.ensure_future(trial.exec("fallocate -l 11G /large; sleep 1h; rm /large"))
+    await trial.box.exec("until pidof sleep; do :; done")
+    await trial.box.info()  # its host takes a sample
+    await trial.box.exec("kill $(pidof sleep)")
+    with pytest.raises(ForkyardError, match="limit on disk"):
+        await filling
+
+
 IDLE_FILTER = 'exec > >(all=$(cat); sleep 1h; echo -n "$all"); echo written'
 
 
@@ -69,6 +79,14 @@ async def test_a_cut_output_is_not_scored(trial):
     for script in IDLE_FILTER, "true":
         with pytest.raises(ForkyardError, match="may be cut short"):
             await trial.exec(script)
+
+
+@pytest.mark.filterwarnings("ignore:.*cut short")
+@pytest.mark.parametrize("trial", [256], indirect=True)
+async def test_a_graders_cut_output_is_never_scored(trial):
+    """CL-3."""
+    with pytest.raises(ForkyardError, match="may be cut short"):
+        await trial.exec(IDLE_FILTER, grading=True)
 
 
 @pytest.mark.filterwarnings("ignore:.*cut short")

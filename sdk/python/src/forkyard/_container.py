@@ -9,12 +9,14 @@ Invariants:
 - After one fault of the cluster, every call on that trial raises it. An agent that catches it cannot get a score.
 - A limit that the task has not set is ours, so meeting it is such a fault. One that a task cannot set goes with
   its limit on memory, or an agent could always escape its score.
+- A grader's command has a bound on lost time, and an agent's has none.
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import re
 import shlex
@@ -26,6 +28,8 @@ from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from . import _wire
+from ._grading import clean_up, whole
+from ._retries import Call, GraderRetries
 from ._transport import Delays
 from .client import AsyncClient
 from .command import AsyncCommand
@@ -40,7 +44,7 @@ from .errors import (
     Unavailable,
 )
 from .sandbox import AsyncSandbox, Egress, _command
-from .types import Result, SandboxInfo
+from .types import GRADING_BOUND, Result, SandboxInfo
 
 #: Frameworks replace an image's CMD with a command that only keeps its container alive. A sandbox needs none.
 IDLE = ("sh", "-c", "sleep infinity")
@@ -148,6 +152,10 @@ class Trial:
         self._timed_from = time.monotonic()
         self._was_cancelled = False
         self._first_epoch = 0
+        self._was_paused_before_fork = False
+        #: How many calls have begun, and how many of those are open.
+        self.calls, self.open_calls = 0, 0
+        self._retries = GraderRetries()
         #: Where its commands start, once it has.
         self.workdir = ""
         #: When all its files had been made, in nanoseconds.
@@ -330,6 +338,8 @@ class Trial:
         """Raises an earlier fault, and remembers a new one. `max_output` is the caller's own limit, if it has one."""
         if self.fault:
             raise self.fault
+        self.calls += 1
+        self.open_calls += 1
         try:
             try:
                 if self._was_cancelled:
@@ -363,6 +373,8 @@ class Trial:
             if is_fault(error):
                 self.fault = self.fault or error
             raise
+        finally:
+            self.open_calls -= 1
 
     def after_image(self, ns: int) -> int:
         """Returns the time for an upload of a file that was modified then.
@@ -400,7 +412,7 @@ class Trial:
         asked = time.monotonic()
         info, abandoned = await self.box.info(), self._delays.abandoned
         self._delays.waited_since(asked)  # the gateway gives a host that it cannot reach just over a second
-        was_paused = info.state != "live" or not info.saved.snapshot or info.epoch != self._first_epoch
+        was_paused = self._was_paused(info)
         while abandoned and not was_paused:
             await self._count_abandoned(abandoned.pop())
         # Routine waits count only from a tenth of the time on. Otherwise no long trial would ever time out.
@@ -409,6 +421,10 @@ class Trial:
             raise Unavailable("the trial ran out of time after the cluster had paused it or held it up")
         self._check_usage(info)
         self._was_cancelled = False
+
+    def _was_paused(self, info: SandboxInfo) -> bool:
+        is_unmoved = info.state == "live" and info.saved.snapshot and info.epoch == self._first_epoch
+        return self._was_paused_before_fork or not is_unmoved
 
     async def _count_abandoned(self, command: str) -> None:
         request = {"target": self.box._target(), "command": command, "fromNow": True}
@@ -443,27 +459,62 @@ class Trial:
         timeout: float | None = None,
         max_output: int | None = None,
         key: str | None = None,
+        grading: bool = False,
+        repeatable: bool = True,
     ) -> Result:
         """Runs a command as `docker exec` would: a program that is killed or cannot start has an exit code.
 
         It raises faults, CommandTimeout, and LimitExceeded if `max_output` is given.
+        With `grading` it has a bound on lost time. If it is also `repeatable`, `box` may be another one afterwards.
         """
-        env = {**self.container.env, **(env or {})}
-        return await self.as_docker(
-            lambda box: box.exec(
-                command, stdin=stdin, key=key, env=env, cwd=cwd, user=user, timeout=timeout, max_output=max_output
-            ),
-            max_output,
+        call: Call = functools.partial(
+            AsyncSandbox.exec,
+            command=command,
+            stdin=stdin,
+            key=key,
+            env={**self.container.env, **(env or {})},
+            cwd=cwd,
+            user=user,
+            timeout=timeout,
+            max_output=max_output,
+            max_lost=GRADING_BOUND if grading else None,
         )
+        if grading and repeatable:
+            call = self._retries.around(self, call)
+        return await self.as_docker(call, max_output, grading=grading)
 
-    async def as_docker(
-        self, call: Callable[[AsyncSandbox], Awaitable[Result]], max_output: int | None = None
-    ) -> Result:
+    async def review_before_fork(self) -> SandboxInfo:
+        """Notes what a fork of the sandbox would not remember: the limits that it has met, and its pauses."""
+        info = await self.box.info()
+        self._check_usage(info)
+        self._was_paused_before_fork = self._was_paused(info)
+        return info
+
+    async def go_on_in_fork(self, snapshot: str) -> None:
+        """Replaces `box` with a fork of that snapshot."""
+        old = self.box
+        try:
+            await self._fork_from(snapshot)
+        except ForkyardError as error:  # which must not pass for the command's own
+            raise Unavailable(f"a grader was interrupted, and there is no fork for a retry: {error}") from error
+        await clean_up(self.yard._transport, old.destroy())
+        self._first_epoch = (await self.box.info()).epoch
+
+    def count_grading_delay(self) -> None:
+        """Says that a time limit of the framework has been running while the trial was graded."""
+        self._delays.seconds += self._retries.delay
+        self._retries.delay = 0.0
+
+    async def as_docker(self, call: Call, max_output: int | None = None, *, grading: bool = False) -> Result:
         """Is `exec` for any call that gives a command's result."""
         try:
             async with self.guarded(max_output) as box:
                 result = await call(box)
-                await self._check_default_limits(result)
+                await self._check_default_limits(whole(result) if grading else result)
+        except asyncio.CancelledError:
+            if grading:
+                self.count_grading_delay()
+            raise
         except (OutOfMemory, LimitExceeded) as error:
             if max_output and isinstance(error, LimitExceeded):
                 raise

@@ -6,6 +6,8 @@ import asyncio
 import contextlib
 import math
 import os
+import re
+import traceback
 from collections.abc import AsyncIterator, Generator, Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -25,6 +27,8 @@ from .sandbox import AsyncSandbox, Egress
 
 #: The faults that trials have met, by their ids. A separate verifier must not score what such a trial has left.
 _faults: dict[object, ForkyardError] = {}
+#: Harbor's own commands before the tests. They have no timer and give no reward, so they need no bound.
+_HOUSEKEEPING = re.compile(r"rm -f -- /logs/verifier/reward\.txt /logs/verifier/reward\.json|chmod \+x [\w./-]+")
 
 
 class RuntimeRequestError(RuntimeError):
@@ -52,6 +56,7 @@ class ForkyardEnvironment(BaseEnvironment):
     options: ForkyardOptions
     _trial: Trial | None = None
     _timeout_noted = False
+    _is_verifying = False
 
     @staticmethod
     def type() -> str:
@@ -163,7 +168,9 @@ class ForkyardEnvironment(BaseEnvironment):
 
     @contextlib.contextmanager
     def with_default_user(self, user: str | int | None) -> Generator[None, None, None]:
-        """Harbor runs an agent within this. Nothing else tells us of a step's timeout."""
+        """Harbor runs an agent or a verifier within this. Nothing else tells us which, or of a step's timeout."""
+        was_verifying = self._is_verifying
+        self._is_verifying |= any(function.endswith("_verifier") for function in _callers_in("harbor.trial."))
         try:
             with super().with_default_user(user):
                 yield
@@ -171,6 +178,12 @@ class ForkyardEnvironment(BaseEnvironment):
             if self._trial:
                 self._trial.note_timeout()
             raise
+        finally:
+            self._is_verifying = was_verifying
+
+    def _is_grading(self, command: str) -> bool:
+        """Harbor's helpers for directories and files also run commands while it verifies."""
+        return self._is_verifying and not (_HOUSEKEEPING.fullmatch(command) or _callers_in("harbor.environments."))
 
     def _note_timeout(self) -> None:
         """An agent may run out of time between our calls. Harbor then writes that down before it verifies."""
@@ -222,6 +235,7 @@ class ForkyardEnvironment(BaseEnvironment):
                     env=self._merge_env(env),
                     timeout=timeout_sec or None,
                     user=None if user is None else str(user),
+                    grading=self._is_grading(command),
                 )
         except CommandTimeout as error:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from error
@@ -270,6 +284,12 @@ class ForkyardEnvironment(BaseEnvironment):
     async def _apply_network_policy(self, network_policy: NetworkPolicy) -> None:
         async with self._sandbox() as box:
             await box.update(network=_egress(network_policy))
+
+
+def _callers_in(package: str) -> list[str]:
+    """Returns the names of that package's functions that are on the stack."""
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    return [frame.f_code.co_name for frame in frames if frame.f_globals.get("__name__", "").startswith(package)]
 
 
 def _egress(policy: NetworkPolicy) -> Egress:

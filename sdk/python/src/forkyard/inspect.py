@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, Literal, overload
 
 import anyio
+from inspect_ai._sentinel._scope import current_origin, solving
 from inspect_ai.log import transcript
 from inspect_ai.util import (
     ComposeConfig,
@@ -122,12 +123,27 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         timeout_retry: bool = True,
         concurrency: bool = True,
     ) -> ExecResult[str]:
-        if cmd == [SANDBOX_CLI, "exec"] and input:
+        is_remote = cmd == [SANDBOX_CLI, "exec"]
+        if is_remote and input:
             self._notice_timeout(json.loads(input))
+        # `timeout_retry=False` says that a command must not act twice, and a fork undoes nothing outside its sandbox.
+        repeatable = not is_remote and (timeout_retry or not self._trial.container.network)
         try:
-            result = await self._trial.exec(cmd, stdin=_bytes(input), cwd=cwd, env=env, user=user, timeout=timeout)
+            result = await self._trial.exec(
+                cmd,
+                stdin=_bytes(input),
+                cwd=cwd,
+                env=env,
+                user=user,
+                timeout=timeout,
+                grading=current_origin() == "scorer",
+                repeatable=repeatable,
+            )
         except CommandTimeout as error:
             raise TimeoutError(f"the command timed out after {timeout} seconds") from error
+        finally:
+            if solving():  # a solver may ask for a score
+                self._trial.count_grading_delay()
         if result.stderr == f"cannot run {cmd[0]}: permission denied\n":
             raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), cmd[0])
         kept = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import math
 import posixpath
 import re
@@ -32,6 +33,7 @@ from verifiers.v1.runtimes import (
     RuntimeProcess,
     Snapshot,
 )
+from verifiers.v1.task import Task
 from verifiers.v1.trace import Trace
 from verifiers.v1.utils.aio import run_shielded
 from verifiers.v1.utils.loaders import load_harness
@@ -44,13 +46,50 @@ from .command import AsyncCommand
 from .errors import ForkyardError, LimitExceeded, NotFound
 from .sandbox import AsyncSandbox
 from .sync import Client
-from .types import Result
+from .types import GRADING_BOUND, Result
 
 _THIS_JOB = uuid.uuid4().hex
 #: A host name, an address or a range.
 _RULE = re.compile(r"\*|(\*\.)?[\w.-]+|[\d.]+/\d+")
 #: The rollout that this task last made a sandbox for. Its tools and its grader may have sandboxes of their own.
 _latest: ContextVar[weakref.WeakSet[Rollout]] = ContextVar("forkyard_rollout")
+#: While a task's rewards, metrics and judges run, the sandboxes that they have called.
+_scoring: ContextVar[set[ForkyardBackend] | None] = ContextVar("forkyard_scoring", default=None)
+#: The faults that isolated graders have met. verifiers tries those again, but within the same time limit.
+_grader_faults: weakref.WeakKeyDictionary[Rollout, str] = weakref.WeakKeyDictionary()
+_unwatched_score = Task.score
+
+
+def _isolated(called: set[ForkyardBackend]) -> list[ForkyardBackend]:
+    """A rollout's own sandbox fails that rollout itself. An isolated grader's belongs to none."""
+    return [one for one in called if one._has_started and not one._rollouts and not one._is_gone]
+
+
+@functools.wraps(_unwatched_score)
+async def _watched_score(task: Task[Any], trace: Trace[Any], *args: Any, **options: Any) -> None:
+    """Replaces `Task.score`, through which all scoring passes, as verifiers tells a runtime nothing of that."""
+    called: set[ForkyardBackend] = set()
+    token, was_cancelled = _scoring.set(called), False
+    try:
+        await _unwatched_score(task, trace, *args, **options)
+    except asyncio.CancelledError:  # as at the time limit
+        was_cancelled = True
+        for grader in _isolated(called):
+            await run_shielded(grader._check_scoring_timeout())
+        raise
+    finally:
+        _scoring.reset(token)
+        faults = [_sandbox_error(grader._trial.fault) for grader in _isolated(called) if grader._trial.fault]
+        for rollout in (one for one in _latest.get(weakref.WeakSet()) if one.trace.id == trace.id):
+            if faults:
+                _grader_faults[rollout] = str(faults[0])
+            if was_cancelled and rollout in _grader_faults and not rollout.failure:
+                rollout.fail(SandboxError(_grader_faults[rollout]))
+    if faults:  # which a reward has caught
+        raise faults[0]
+
+
+Task.score = _watched_score  # type: ignore[method-assign,assignment]
 
 
 class ForkyardConfig(CustomRuntimeConfig, NetworkPolicyConfig):
@@ -124,11 +163,14 @@ class ForkyardBackend(RuntimeBackend):
             services=config.services,
         )
         self._trial = Trial(container, {**config.labels, "verifiers.rollout": self.name})
-        self._is_gone = False
+        self._has_started, self._is_gone = False, False
         #: Those that run in it, and the one on whose behalf it was made.
         self._rollouts: weakref.WeakSet[Rollout] = weakref.WeakSet()
         self._served = weakref.WeakSet(one for one in _latest.get(self._rollouts) if not one.trace.is_completed)
-        if not self._served:
+        is_for_grader = any(
+            one.trace.timing.scoring.start and not one.trace.timing.scoring.end for one in _latest.get(self._rollouts)
+        )
+        if not self._served and not is_for_grader:
             _latest.set(self._rollouts)
 
     def _find_rollouts(self) -> None:
@@ -174,7 +216,7 @@ class ForkyardBackend(RuntimeBackend):
                 identity = c.job or _THIS_JOB, c.setup, c.harness, c.labels, RELAY_SOURCE
                 await self._trial.start(c.image, identity, self._prepare)
         self._find_rollouts()
-        self.info.id = self._trial.box.id
+        self.info.id, self._has_started = self._trial.box.id, True
         self.config = c.model_copy(update={"workdir": c.workdir or self._trial.workdir or "/app"})
 
     async def _prepare(self) -> None:
@@ -201,11 +243,19 @@ class ForkyardBackend(RuntimeBackend):
     async def _fail_unless_fair(self, rollout: Rollout) -> None:
         """A timeout may pass between two calls."""
         if rollout.trace.ok:
+            if rollout.trace.stop_condition == "scoring_timeout":
+                self._trial.count_grading_delay()
             if rollout.trace.is_timeout:
                 self._trial.note_timeout()
             with contextlib.suppress(ForkyardError):  # the trial remembers a fault
                 await self._trial.check_fair()
             self._fail(rollout)
+
+    async def _check_scoring_timeout(self) -> None:
+        self._trial.count_grading_delay()
+        self._trial.note_timeout()
+        with contextlib.suppress(ForkyardError):  # the trial remembers a fault
+            await self._trial.check_fair()
 
     def cleanup(self) -> None:
         if hasattr(self._trial, "box") and not self._is_gone:
@@ -219,13 +269,23 @@ class ForkyardBackend(RuntimeBackend):
 
     def _setting(self, runtime: Runtime, env: dict[str, str]) -> dict[str, Any]:
         self._find_rollouts()  # one that borrows the runtime shows only by its commands
+        self._note_call()
         return {"env": runtime.process_env(env), "cwd": self.config.workdir, "user": runtime.user}
+
+    def _note_call(self) -> None:
+        if (called := _scoring.get()) is not None:
+            called.add(self)
+
+    def _is_grading(self) -> bool:
+        """A scorer may start a sandbox, whose preparation is no part of the grade."""
+        return _scoring.get() is not None and self._has_started
 
     def _path(self, path: str) -> str:
         return posixpath.join(self.config.workdir or "/", path)
 
     @contextlib.asynccontextmanager
     async def _box(self) -> AsyncIterator[AsyncSandbox]:
+        self._note_call()
         with _as_sandbox_errors():
             async with self._trial.guarded() as box:
                 yield box
@@ -255,8 +315,12 @@ class ForkyardBackend(RuntimeBackend):
             return await _await_program(await box.start(argv, key=key, logged=False, **setting), program)
 
         async with self._killed_if_cancelled(key):
-            call = self._trial.as_docker(run_program) if program else self._trial.exec(argv, key=key, **setting)
-            return _program_result(await call)
+            if program:
+                return _program_result(await self._trial.as_docker(run_program))
+            try:
+                return _program_result(await self._trial.exec(argv, key=key, grading=self._is_grading(), **setting))
+            finally:
+                self.info.id = self._trial.box.id  # a grader's retry goes on in a fork
 
     async def attach(self, runtime: Runtime, job: dict[str, Any], *, program: Program | None = None) -> ProgramResult:
         async with self._killed_if_cancelled(job["command"]):
@@ -264,8 +328,9 @@ class ForkyardBackend(RuntimeBackend):
             return _program_result(await self._trial.as_docker(lambda _: _await_program(command, program or Program())))
 
     async def exec(self, runtime: Runtime, argv: list[str], env: dict[str, str]) -> RuntimeProcess:
+        setting, bound = self._setting(runtime, env), GRADING_BOUND if self._is_grading() else None
         async with self._box() as box:
-            command = await box.start(argv, keep_stdin=True, logged=False, **self._setting(runtime, env))
+            command = await box.start(argv, keep_stdin=True, logged=False, max_lost=bound, **setting)
         return _Process(self, command)
 
     async def run_background(self, runtime: Runtime, argv: list[str], env: dict[str, str], log: str) -> None:
@@ -342,7 +407,7 @@ class _Process(RuntimeProcess):
         self._backend, self._command = backend, command
         self._pieces: dict[str, asyncio.Queue[bytes]] = {"stdout": asyncio.Queue(), "stderr": asyncio.Queue()}
         self.stdout, self.stderr = self._read("stdout"), self._read("stderr")
-        self._ended = asyncio.ensure_future(backend._trial.as_docker(self._follow))
+        self._ended = asyncio.ensure_future(backend._trial.as_docker(self._follow, grading=backend._is_grading()))
         self._ended.add_done_callback(self._end_streams)
 
     async def _follow(self, _: AsyncSandbox) -> Result:

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 from harbor_tasks import NATIVE, harbor_run, outcomes, write_installing_task, write_task
 from hosts import daemon_of
+from preemption import TIMED, preempting
 
 from forkyard import Client, NotFound
 
@@ -235,3 +236,25 @@ def test_through_e2b_a_task_is_refused(tmp_path):
     task = write_task(tmp_path / "task", files={"docker-compose.yaml": compose}, check="curl -sf web:8000")
     (trial,) = harbor_run(task, tmp_path / "jobs", "e2b", "-a", "oracle")
     assert trial.reward is None and NATIVE in trial.error
+
+
+@pytest.mark.parametrize(
+    ("config", "pauses", "reward"),
+    [("", 1, 1), ("", 3, None), ('[verifier]\nenvironment_mode = "separate"\n', 1, 1)],
+    ids=["once", "at every attempt", "a separate verifier"],
+)
+def test_a_verifier_that_has_lost_time_runs_again_or_is_not_scored(tmp_path, config, pauses, reward):
+    task = write_task(tmp_path / "task", config=config, check=TIMED)
+    with preempting(pauses) as graders:
+        (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
+    assert trial.reward == reward and len(graders) >= 2
+    assert trial.error.startswith("RuntimeRequestError: Interrupted") == (reward is None)
+    with Client() as yard:
+        assert [info for info in yard.snapshots() if info.sandbox in graders] == []
+
+
+def test_an_agents_command_has_no_bound_on_lost_time(tmp_path):
+    task = write_task(tmp_path / "task", solution=TIMED, check="grep late /tmp/go")
+    with preempting(1):
+        (trial,) = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle")
+    assert (trial.reward, trial.error) == (1, "")

@@ -7,10 +7,11 @@ import inspect_ai
 import pytest
 from inspect_ai.dataset import Sample
 from inspect_ai.log import read_eval_log
-from inspect_ai.scorer import includes
+from inspect_ai.scorer import Score, includes, scorer
 from inspect_ai.solver import solver
 from inspect_ai.util import ExecRemoteAwaitableOptions, ExecRemoteProcess, sandbox, time_limit
 from inspect_ai.util._sandbox.self_check import *  # noqa: F403 - Inspect's own checks of a provider
+from preemption import TIMED, preempting
 
 from forkyard import AsyncClient, Client, ForkyardError, _container
 from forkyard.inspect import ForkyardSandboxEnvironment as Provider
@@ -201,3 +202,65 @@ def test_a_remote_commands_timeout_is_scored_only_without_a_pause(tmp_path, monk
     (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), display="none", fail_on_error=False)
     error = log.samples[0].error
     assert (error and "had paused it" in error.message) if pauses and times_out else error is None, error
+
+
+@pytest.mark.parametrize(
+    ("phase", "pauses", "want"),
+    [("scorer", 1, "C"), ("scorer", 3, None), ("two scorers at once", 1, None), ("solver", 1, "I")],
+)
+def test_only_a_scorers_command_has_a_bound_on_lost_time(tmp_path, phase, pauses, want):
+    async def timed():
+        return "C" if (await sandbox().exec(["sh", "-c", TIMED])).success else "I"
+
+    async def beside_it():
+        await sandbox().exec(["sh", "-c", "until [ -e /tmp/go ]; do sleep 0.05; done"])
+
+    @solver
+    def act():
+        async def solve(state, generate):
+            state.output.completion = await timed() if phase == "solver" else ""
+            return state
+
+        return solve
+
+    @scorer(metrics=[])
+    def tests():
+        async def score(state, target):
+            if phase == "two scorers at once":  # a fork would undo the other one's work
+                return Score(value=(await asyncio.gather(timed(), beside_it()))[0])
+            return Score(value=state.output.completion or await timed())
+
+        return score
+
+    task = inspect_ai.Task([Sample(input="-")], solver=act(), scorer=tests(), sandbox="forkyard")
+    with preempting(pauses, {"inspect.provider": "forkyard"}):
+        (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), display="none")
+    (sample,) = log.samples
+    assert (None if sample.error else sample.scores["tests"].value) == want
+    assert want or "Interrupted" in sample.error.message
+    with Client() as yard:
+        assert yard.sandboxes(labels={"inspect.provider": "forkyard"}) == []
+
+
+def test_a_solvers_timeout_is_scored_after_a_scorers_retry(tmp_path):
+    @solver
+    def dawdle():
+        async def solve(state, generate):
+            sandbox().as_type(Provider)._trial._timed_from -= 9999  # so that a busy machine is no excuse
+            with time_limit(0.1):
+                await asyncio.sleep(60)
+            return state
+
+        return solve
+
+    @scorer(metrics=[])
+    def tests():
+        async def score(state, target):
+            return Score(value=(await sandbox().exec(["sh", "-c", TIMED])).returncode)
+
+        return score
+
+    task = inspect_ai.Task([Sample(input="-")], solver=dawdle(), scorer=tests(), sandbox="forkyard")
+    with preempting(1, {"inspect.provider": "forkyard"}):
+        (log,) = inspect_ai.eval(task, model="mockllm/model", log_dir=str(tmp_path), display="none")
+    assert log.samples[0].error is None and log.samples[0].scores["tests"].value == 0

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import verifiers.v1 as vf
 from bugs.rig import Cluster
+from preemption import TIMED, preempting
 from verifiers.v1.errors import SandboxError
 from verifiers.v1.restore import LIVE, save_all
 from verifiers.v1.runtimes import Program, provision_runtime
@@ -186,3 +187,57 @@ async def test_in_a_borrowed_runtime_a_timeout_between_calls_is_scored_only_with
             trace = await vf.Agent(config, interception=server).run(Slow(vf.TaskData(prompt="Wait.")), runtime=runtime)
         want = (0, False, ["SandboxError"]) if pauses else (0.5, True, [])
         assert (trace.reward, trace.ok, [error.type for error in trace.errors]) == want
+
+
+class Timed(vf.Task[vf.TaskData]):
+    @vf.reward
+    async def in_time(self, runtime: vf.Runtime) -> float:
+        with contextlib.suppress(SandboxError):  # as a careless reward does
+            return float((await runtime.run(["sh", "-c", TIMED], {})).exit_code == 0)
+        return 0.0
+
+
+@pytest.mark.parametrize(
+    ("mode", "pauses", "reward", "errors"),
+    [("shared", 1, 1, []), ("shared", 3, 0, ["SandboxError"]), ("isolated", 3, 1, [])],
+)
+async def test_a_reward_that_has_lost_time_runs_again_or_is_not_scored(cluster, model, mode, pauses, reward, errors):
+    """After the provider's three attempts, verifiers itself repeats an isolated grader."""
+    config = EXAMPLE["agent_config"](model(lambda _: "Done."), scoring={"mode": mode})
+    async with EXAMPLE["server_at"](TRAINER) as server:
+        with preempting(pauses):
+            trace = await vf.Agent(config, interception=server).run(Timed(vf.TaskData(prompt="Wait.")))
+    assert (trace.reward, trace.ok, [error.type for error in trace.errors]) == (reward, not errors, errors)
+    assert cluster.yard.sandboxes() == []
+
+
+async def test_an_agents_command_has_no_bound_on_lost_time():
+    async with provision_runtime(ForkyardConfig()) as runtime:
+        with preempting(1):
+            assert (await runtime.run(["sh", "-c", TIMED], {})).exit_code == 1
+
+
+@pytest.mark.parametrize("mode", ["shared", "isolated"])
+async def test_a_scoring_timeout_after_a_retry_is_not_scored(model, monkeypatch, mode):
+    limits, timeout_at = [], asyncio.timeout_at
+
+    def noting(deadline):
+        limits.append(timeout_at(deadline))
+        return limits[-1]
+
+    monkeypatch.setattr(asyncio, "timeout_at", noting)
+
+    class OutOfTime(vf.Task[vf.TaskData]):
+        @vf.reward
+        async def judged(self, runtime: vf.Runtime) -> float:
+            await runtime.run(["sh", "-c", TIMED], {})
+            runtime.backend._trial._timed_from -= 9999  # so that only the retry can be an excuse
+            distant = asyncio.get_running_loop().time() + 90_000
+            [limit for limit in limits if (limit.when() or 0) > distant][-1].reschedule(0)  # its time is now up
+            await asyncio.sleep(9999)
+
+    config = EXAMPLE["agent_config"](model(lambda _: "Done."), scoring={"mode": mode}, timeout={"scoring": 99_999})
+    async with EXAMPLE["server_at"](TRAINER) as server:
+        with preempting(1):
+            trace = await vf.Agent(config, interception=server).run(OutOfTime(vf.TaskData(prompt="Wait.")))
+    assert (trace.ok, [error.type for error in trace.errors]) == (False, ["SandboxError"])
