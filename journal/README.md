@@ -123,6 +123,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [An E2B layer with no state and no agent](e2b-layer.md)
 - [Builds are a client of the public API](image-builds.md)
 - [Providers for Harbor and Inspect fork a prepared task](providers.md)
+- [Grading is strict by default](strict-grading.md)
 - [The command log is part of a sandbox's state](command-log.md)
 - [Images by reference](images-by-reference.md); [a cloud's store and etcd](cloud-services.md)
 

@@ -8,6 +8,6 @@
 
 **Fix.** In all three providers, meeting a limit that the task has not set is a fault of the trial: a kill of any process during a command, a full disk at its end, a refused fork, and too much output. The host now gives its hint about refused forks whatever the exit code.
 
-**Cost.** An agent can escape its score by meeting such a limit, so tasks should set theirs. At first that left processes, output and Inspect's disk as ways out, since no task can set those (BA-8). They now count as set with the memory. With no limit on disk or memory, each command costs one more call. `Usage` counts kills and refused forks, through pauses from level 3 on, so those between commands are seen. A disk that has room again by the command's end is still not.
+**Cost.** An agent can escape its score by meeting such a limit, so tasks should set theirs. At first that left processes, output and Inspect's disk as ways out, since no task can set those (BA-8). They now count as set with the memory. With no limit on disk or memory, each command costs one more call. `Usage` counts kills and refused forks, through pauses from level 3 on, so those between commands are seen. It also has the disk's peak, so a disk that has room again by the command's end is seen if its host took a sample while it was full.
 
 **Test.** `test_a_limit_that_the_task_has_not_set_is_not_scored`, in `test_verifiers.py`, and `test_default_limits.py`.
