@@ -10,6 +10,6 @@
 
 **Fix.** Such a piece leaves its key too.
 
-**Test.** `test_an_earlier_sdk_repeats_no_input_of_this_one`, in `bugs/test_keys_and_branches.py`.
-
 **Cost.** 8 bytes a piece.
+
+**Since then.** Clients before 0.2.0 are [no longer supported](../cluster-level.md#only-neighbouring-releases-mix), so the fix and its test are gone.

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from forkyard import AlreadyExists, AsyncClient, Interrupted, NotFound, _keys, _wire
+from forkyard import AlreadyExists, Interrupted, NotFound
 
 from .rig import BINARY
 
@@ -70,16 +70,6 @@ def test_a_handle_gets_no_other_state_under_its_id(yard, box):
             use()
     old.delete()
     later.info()
-
-
-async def test_an_earlier_sdk_repeats_no_input_of_this_one(yard):
-    """CY-21."""
-    async with AsyncClient() as client, await client.create("base", memory_mb=256) as box:
-        command = await box.start("cat", key="k", stdin=iter([b"a", b"b"]), keep_stdin=True)
-        for offset, piece in enumerate([b"a", b"b"]):
-            await box._call("Guest/Input", 0, _keys.derived_key("k", offset), command="k", data=_wire.encode(piece))
-        await box._call("Guest/Input", command="k", close=True)
-        assert (await command.wait()).stdout == "ab"
 
 
 def test_a_paused_sandbox_that_was_rolled_back_can_be_forked(yard, box):
