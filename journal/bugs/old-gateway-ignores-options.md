@@ -8,6 +8,8 @@
 
 **Cause.** It drops fields that it does not know, and clients do not ask whether those were understood.
 
-**Fix.** None has been tried. Clients would have to learn each gateway's level before they use such an option.
+**Fix.** None yet. Such a gateway [cannot run beside this build](../cluster-level.md#only-neighbouring-releases-mix) any more, so it takes a new client and a cluster that has not been upgraded at all.
+Clients could refuse a reply that has neither `Forkyard-Ticket` nor `Forkyard-Mux`. That comes after the first call has acted, misses afa1f0ce, and would refuse 0.2.0 behind a proxy that drops those headers.
+They could ask for `Status` first and read its top level, which costs every client a call that reads etcd. Neither was built.
 
 **Expected to fail:** `TestAnOldGatewayDropsNoOptionInSilence`.
