@@ -9,12 +9,13 @@ import re
 import sys
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 # What docs/performance.md does not use.
 SKIPPED = ("call: ", "resume all until answered")
 
 
-def rounded(value):
+def rounded(value: Any) -> Any:
     if isinstance(value, dict):
         return {key: rounded(item) for key, item in value.items()}
     if isinstance(value, list):
@@ -27,6 +28,9 @@ def rounded(value):
 def digest(report):
     line = {key: report[key] for key in ("profile", "tasks", "seeds", "ok")}
     line |= report["summary"] | report["counts"] | report["figures"]
+    if conditions := report.get("conditions"):
+        line["stolen_cpu_s"] = conditions["stolen_cpu_s"]
+        line["disk_mib_s"] = (conditions["disk"] or {}).get("sustained_mib_s")
     line["times"] = {
         name: [times["count"], times["p50_ms"], times["p99_ms"]]
         for name, times in report["times"].items()

@@ -23,12 +23,17 @@
 # STORE is "directory", "ceph", "ceph-in-ram", which has its OSDs on tmpfs, or "ceph-in-ram-once", which also keeps
 # one copy instead of three. A run is cut off after LIMIT seconds: 480, or 780 for density and check.
 # DELAY_MS in the environment adds that to each request to Ceph, in any run.
+# The disk's sustained speed is measured once, for 40 s, and kept in DISK_SPEED ($WORK/disk.json). Every report states it.
+# RUN_DIR ($WORK) holds a run's cluster. STORE_DIR, if set, holds the store "directory" apart from it.
 # A binary that is already at $WORK/COMMIT/forkyard is used as it is.
 set -euo pipefail
 repo=$(cd "$(dirname "$0")/.." && pwd)
 work=${WORK:-/var/tmp/forkyard-performance}
 # The same driver measures every commit.
 driver=$repo/bin/forkyard
+disk_speed=${DISK_SPEED:-$work/disk.json}
+
+measure_disk() { [[ -s $disk_speed ]] || "$driver" bench disk "$work" --json >"$disk_speed"; }
 
 record() { python3 "$repo/scripts/digest.py" "$@" | tee -a "$work/runs.jsonl"; }
 
@@ -46,6 +51,7 @@ prepare() {
 	"$repo/deploy/ceph.sh" fetch >/dev/null
 	# This builds the base image.
 	"$driver" bench floor --profile smoke --tasks 1 &>"$work/log" || { cat "$work/log" >&2 && exit 1; }
+	measure_disk
 }
 
 # A VM can be slow the first time that a page is used, and the first run would pay for it.
@@ -61,7 +67,10 @@ touch_memory() {
 	PY
 }
 
-floor() { "$driver" bench floor --tasks "$1" --seed "$2" --json 2>"$work/log" | record; }
+floor() {
+	measure_disk
+	"$driver" bench floor --tasks "$1" --seed "$2" --disk "$disk_speed" --json 2>"$work/log" | record
+}
 
 # A host that is asked to stop pauses its sandboxes first, which after a run that was cut off is not worth the wait.
 stop_cluster() {
@@ -103,7 +112,7 @@ try_admission() {
 # Its log is $3.up.log.
 start_cluster() {
 	local binary=$1 store=$2 name=$3 delay=${DELAY_MS:-0} flags=()
-	dir=$(mktemp -d "$work/run.XXXX")
+	dir=$(mktemp -d "${RUN_DIR:-$work}/run.XXXX")
 	trap stop_cluster EXIT
 	mkdir "$dir/ceph"
 	[[ $store != ceph-in-ram* ]] || mount -t tmpfs -o size=90% none "$dir/ceph"
@@ -111,6 +120,8 @@ start_cluster() {
 		OSD_GIB=${OSD_GIB:-32} "$repo/deploy/ceph.sh" "$dir/ceph" up >&2
 		[[ $store != *-once ]] || keep_one_copy >&2
 		flags=(--store "$("$repo/deploy/ceph.sh" "$dir/ceph" url)")
+	elif [[ -n ${STORE_DIR:-} ]]; then
+		flags=(--store "$STORE_DIR")
 	fi
 	if ((delay > 0)); then
 		[[ $store != directory ]] || { echo "DELAY_MS needs Ceph" >&2 && exit 2; }
@@ -138,13 +149,14 @@ run() {
 	local binary=$work/$commit/forkyard name=$work/$commit/$store-$profile-$tasks-$seed
 	((delay == 0)) || name=$work/$commit/$store+${delay}ms-$profile-$tasks-$seed
 	[[ $* != *--from-scratch* ]] || name=$work/$commit/scratch-$tasks-$seed
+	measure_disk
 	start_cluster "$binary" "$store" "$name"
 	while df -BG --output=avail "$dir" | tail -1; do sleep 2; done >"$name.disk" 2>/dev/null &
 	rm -f "$name.log" "$name.admission"
 	# Off, as its sandboxes add to the load; that cost was not measured. It shows when a host begins to refuse, so `density` turns it on.
 	# See journal/full-host.md.
 	if [[ -n ${TRY_ADMISSION:-} ]]; then try_admission "$name.log" >"$name.admission" & fi
-	timeout -k 45 "${LIMIT:-480}" "$driver" bench "$profile" --tasks "$tasks" --seed "$seed" --json "$@" >"$name.json" 2>"$name.log" &
+	timeout -k 45 "${LIMIT:-480}" "$driver" bench "$profile" --tasks "$tasks" --seed "$seed" --disk "$disk_speed" --json "$@" >"$name.json" 2>"$name.log" &
 	local bench=$!
 	# Just before the cut, which would cancel the calls that hang.
 	timeout $((${LIMIT:-480} - 5)) tail --pid $bench -s 0.2 -f /dev/null || "$repo/scripts/goroutines.sh" "$dir/yard" | tee "$name.goroutines" >&2
@@ -229,5 +241,5 @@ prepare)
 	touch_memory
 	;;
 all | steps | check | floor | run | pool | density | preemption | cold | runsc | plot | touch_memory) "$@" ;;
-*) sed -n '2,26s/^# \?//p' "$0" >&2 && exit 2 ;;
+*) sed -n '2,28s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

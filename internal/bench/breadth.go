@@ -62,6 +62,7 @@ func (r *run) breadth(ctx context.Context) error {
 		b.tasks = r.Tasks
 	}
 	r.report.Tasks = b.tasks
+	r.Slice.note(r.report)
 
 	var endTurns context.CancelFunc
 	b.turns, endTurns = context.WithCancel(ctx)
@@ -82,18 +83,28 @@ func (r *run) breadth(ctx context.Context) error {
 		{"probes", alone(func(ctx context.Context) error { return r.prepareAll(ctx, nil) })},
 		{"ramp", b.ramp},
 		{"hold", func(ctx context.Context) error { b.hold(ctx, endTurns); return nil }},
+		{"idle", b.idle},
+		{"calls", b.toEach("a call", b.takeTurn)},
+		{"snapshot", b.toEach("a snapshot", b.takeSnapshot)},
 		{"pause", r.pauseAll},
 		{"weigh", alone(r.weighStore)},
 		{"evict", alone(r.evict)},
 		{"storm", b.storm},
 		{"evict-again", alone(r.evict)},
 		{"resume", b.resume},
+		{"calls-again", b.toEach("a call", b.takeTurn)},
 		{"grade", b.grade},
+		{"park", b.toEach("a park", b.park)},
+		{"idle-parked", b.idle},
+		{"wake", b.toEach("a call", b.takeTurn)},
 		{"meter", alone(r.stopMeter)},
 		{"destroy", b.destroyResidents},
 		{"audit", alone(func(ctx context.Context) error { return r.audit(ctx, true) })},
 	}
 	for _, phase := range phases {
+		if r.Slice.skips(phase.name) {
+			continue
+		}
 		if err := b.barriers.meet(ctx, phase.name+"-next"); err != nil {
 			return err
 		}
@@ -114,8 +125,8 @@ func (b *breadth) ramp(ctx context.Context) error {
 		if g.Extra && !b.owns(g.Number) || !g.Extra && !b.owns(g.Task.Number) {
 			continue
 		}
-		sleep(ctx, time.Until(began.Add(time.Duration(step)*stepInterval)))
-		life := time.Duration(steps-1-step)*stepInterval + holdTime
+		sleep(ctx, time.Until(began.Add(time.Duration(step)*b.Slice.stepEvery())))
+		life := time.Duration(steps-1-step)*b.Slice.stepEvery() + b.Slice.hold()
 		b.answered.Go(func() {
 			snap, err := b.prepare(ctx, g.Task)
 			b.settle(ctx, snap, err, g.Task, g.Endless(life))
@@ -169,15 +180,16 @@ func (b *breadth) takeTurns(ctx context.Context, task *work.Task, m *resident) {
 
 // hold forks the groups that count, evenly spaced, and returns when all is still.
 func (b *breadth) hold(ctx context.Context, endTurns func()) {
-	visitors := b.job.Visitors(b.step*int(holdTime/time.Minute), b.tasks)
+	length := b.Slice.hold()
+	visitors := b.job.Visitors(int(time.Duration(b.step)*length/time.Minute), b.tasks)
 	began := time.Now().Add(planAhead)
-	stopProbes := background(ctx, b.probes(holdTime)...)
+	stopProbes := background(ctx, b.probes(length)...)
 	var visiting sync.WaitGroup
 	for i, spec := range visitors {
 		if !b.owns(i) {
 			continue
 		}
-		due := began.Add(holdTime * time.Duration(i) / time.Duration(len(visitors)))
+		due := began.Add(length * time.Duration(i) / time.Duration(len(visitors)))
 		sleep(ctx, time.Until(due)-planAhead)
 		visiting.Go(func() {
 			_, _ = b.prepare(ctx, spec.Task) // looked up ahead of time; play meets any error again
@@ -187,7 +199,7 @@ func (b *breadth) hold(ctx context.Context, endTurns func()) {
 			g.gone.Wait()
 		})
 	}
-	sleep(ctx, time.Until(began.Add(holdTime)))
+	sleep(ctx, time.Until(began.Add(length)))
 	visiting.Wait()
 	stopProbes()
 	endTurns()
@@ -228,12 +240,14 @@ func (b *breadth) storm(ctx context.Context) error {
 	if err := b.barriers.meet(ctx, "storm-start"); err != nil {
 		return err
 	}
+	slog.Info("forking the storm", "sandboxes", len(gusts)*work.Width)
 	began, errs := time.Now(), make([]error, len(gusts))
 	each(gusts, 0, func(i int, g *gust) {
 		g.boxes, errs[i] = b.forkAndAnswer(ctx, g.snap, g.answers)
 		b.time(report.StormAnswered, time.Since(began), errs[i])
 	})
 	b.report.Figure(report.StormMillis, millis(time.Since(began), first(errs)))
+	slog.Info("the storm has answered")
 	b.problem(ctx, "storm", first(errs))
 	if err := b.barriers.meet(ctx, "storm-end"); err != nil {
 		return err

@@ -32,7 +32,7 @@ func Command() *cobra.Command {
 		profileCommand("weight", "752 heavy rollouts on one host, preempted to a second", report.P99Samples/3+4),
 		profileCommand("breadth", "750 light sandboxes on every host, a fork storm and a preemption", report.P99Samples),
 		profileCommand("chain", "Resumes at depth 200 and 1,000, and a small write to a large file", 30),
-		realCommand(), floorCommand(), mergeCommand(),
+		realCommand(), floorCommand(), diskCommand(), mergeCommand(),
 	)
 	return cmd
 }
@@ -43,6 +43,7 @@ type common struct {
 	tasks   uint
 	json    bool
 	verbose bool
+	disk    string
 }
 
 func (c *common) registerProfile(cmd *cobra.Command) {
@@ -52,6 +53,7 @@ func (c *common) registerProfile(cmd *cobra.Command) {
 
 func (c *common) register(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&c.seed, "seed", 0, "decides all data and calls (default a fresh one)")
+	cmd.Flags().StringVar(&c.disk, "disk", "", "a `file` from 'bench disk --json' for the hosts' disk, whose speed the report then states")
 	// Both are off, as people read the report by default, and a log of every call would bury it. Turn on the first for scripts, and the
 	// second to follow a rollout that fails. Neither's cost was measured, and neither has a journal entry.
 	cmd.Flags().BoolVar(&c.json, "json", false, "print one JSON object")
@@ -90,6 +92,7 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 		cmd.Flags().BoolVar(&config.FromScratch, "from-scratch", false, "prepare every rollout anew in place of forking, for comparison")
 		config.Pace.register(cmd)
 	case "breadth":
+		config.Slice.register(cmd)
 		cmd.Flags().StringVar(&shard, "shard", "", "as `i/n`: be driver i of n, from 0; all need the same --seed")
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -99,6 +102,9 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 			if err != nil || config.Shard < 0 || config.Shard >= config.Shards || !cmd.Flags().Changed("seed") {
 				return errors.New("--shard takes i/n with i from 0 to n-1, and needs --seed")
 			}
+		}
+		if err := config.Slice.check(); err != nil {
+			return err
 		}
 		var retries atomic.Int64
 		yard, err := client.FromEnv(client.WithRetryHook(func(err error) {
@@ -117,14 +123,19 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 		for run := range uint64(max(1, runs)) {
 			config.Seed = flags.seed + run
 			if _, err := os.Stat(floorPath(name, config.Seed, cmp.Or(config.Tasks, batchProfiles[name].Tasks))); withFloor && err != nil {
-				if _, err := measureFloor(ctx, name, config.Seed, config.Tasks); err != nil {
+				if _, err := measureFloor(ctx, name, config.Seed, config.Tasks, flags.disk); err != nil {
 					return err
 				}
+			}
+			conditions, err := watchConditions(flags.disk)
+			if err != nil {
+				return err
 			}
 			one, err := Run(ctx, yard, config)
 			if err != nil {
 				return err
 			}
+			one.Conditions = conditions()
 			one.Count(report.Retries, report.Number(retries.Swap(0)))
 			if reports = append(reports, one); !one.OK {
 				break
@@ -168,12 +179,12 @@ func floorCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		f, err := measureFloor(ctx, profile, flags.seed, int(flags.tasks))
+		f, err := measureFloor(ctx, profile, flags.seed, int(flags.tasks), flags.disk)
 		if err != nil {
 			return err
 		}
 		return show(cmd, flags.json, f, fmt.Sprintf("Floor of %s, %d tasks, seed %d, on %s: p99 %.2f s, p50 %.2f s, of %d groups.\n"+
-			"It is saved for runs with the same --seed and --tasks.\n", f.Profile, f.Tasks, f.Seed, f.Machine, f.P99/1000, f.P50/1000, len(f.Groups)))
+			"It is saved for runs with the same --seed and --tasks.\n%s\n", f.Profile, f.Tasks, f.Seed, f.Machine, f.P99/1000, f.P50/1000, len(f.Groups), f.Conditions))
 	}
 	return cmd
 }

@@ -25,6 +25,8 @@ type savedFloor struct {
 	P50     report.Number   `json:"floor_p50_ms"`
 	P99     report.Number   `json:"floor_p99_ms"`
 	Groups  []report.Number `json:"groups_ms"`
+
+	Conditions report.Conditions `json:"conditions"`
 }
 
 var batchProfiles = map[string]work.Profile{"smoke": work.Smoke, "weight": work.Weight}
@@ -46,17 +48,22 @@ func floorPath(profile string, seed uint64, tasks int) string {
 }
 
 // measureFloor measures a floor and saves it. Zero tasks are the profile's own number.
-func measureFloor(ctx context.Context, name string, seed uint64, tasks int) (*savedFloor, error) {
+func measureFloor(ctx context.Context, name string, seed uint64, tasks int, diskFile string) (*savedFloor, error) {
 	profile, ok := batchProfiles[name]
 	if !ok {
 		return nil, fmt.Errorf("only smoke and weight have a floor, not %q", name)
 	}
 	saved := &savedFloor{Profile: name, Seed: seed, Tasks: cmp.Or(tasks, profile.Tasks), Machine: machineKind()}
 	groups, plans := planAll(work.NewJob(profile, seed), saved.Tasks)
+	conditions, err := watchConditions(diskFile)
+	if err != nil {
+		return nil, err
+	}
 	times, err := floor.Measure(ctx, groups, plans)
 	if err != nil {
 		return nil, err
 	}
+	saved.Conditions = conditions()
 	for _, took := range times {
 		saved.Groups = append(saved.Groups, report.Millis(took))
 	}

@@ -27,10 +27,15 @@ func realCommand() *cobra.Command {
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		config.Seed = flags.seed
+		conditions, err := watchConditions(flags.disk)
+		if err != nil {
+			return err
+		}
 		report, err := projects.Run(ctx, yard, config)
 		if err != nil {
 			return err
 		}
+		report.Conditions = conditions()
 		return show(cmd, flags.json, report, report.String())
 	}
 	return cmd

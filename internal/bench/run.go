@@ -34,6 +34,7 @@ type Config struct {
 	// FromScratch prepares every rollout anew, in place of forking.
 	FromScratch bool
 	Pace        Pace
+	Slice       Slice
 	// AllowInterrupted is for a cluster that is given faults. On a healthy one, an interrupted command fails the run.
 	AllowInterrupted bool
 	// Patience bounds each call, with its queueing and retries. Zero is five minutes.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/forkyard/forkyard/internal/bench/report"
 )
 
 const turns = 3
@@ -19,6 +21,8 @@ type Report struct {
 	Seed     uint64    `json:"seed"`
 	Group    int       `json:"group"`
 	Projects []*Result `json:"projects"`
+	// Conditions are for the caller of Run to fill in.
+	Conditions report.Conditions `json:"conditions"`
 }
 
 // Result has one project's times, in ms. They are means over its rollouts.
@@ -84,6 +88,7 @@ func (r *Report) String() string {
 			fmt.Fprintln(table)
 		}
 	}
+	fmt.Fprintf(table, "\n%s\n", r.Conditions)
 	_ = table.Flush() // to memory
 	return text.String()
 }

@@ -83,8 +83,9 @@ type Report struct {
 	Hosts      int      `json:"hosts"`
 	Replicated bool     `json:"replicated"`
 	// Drivers is how many ran each seed, and Parts names those that this report covers.
-	Drivers int      `json:"drivers"`
-	Parts   []string `json:"parts"`
+	Drivers    int        `json:"drivers"`
+	Parts      []string   `json:"parts"`
+	Conditions Conditions `json:"conditions"`
 	// Notes say how the run differs from the profile.
 	Notes []string `json:"notes"`
 	// Problems holds the first few failures and wrong answers.
@@ -189,6 +190,7 @@ func (r *Report) Merge(other *Report) error {
 	r.Parts = append(r.Parts, other.Parts...)
 	r.Seeds = slices.Compact(slices.Sorted(slices.Values(append(r.Seeds, other.Seeds...))))
 	r.Replicated = r.Replicated && other.Replicated
+	r.Conditions.merge(other.Conditions)
 	r.Groups = append(r.Groups, other.Groups...)
 	for _, note := range other.Notes {
 		r.Note("%s", note)

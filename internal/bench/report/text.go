@@ -37,6 +37,7 @@ func (r *Report) String() string {
 		line("Per sandbox\t%s of RAM with %.0f live, %s stored when paused",
 			r.Figures[RAMPerSandbox].in("bytes"), r.Figures[PeakLive], r.Figures[StorePerSandbox].in("bytes"))
 	}
+	line("%s", r.Conditions)
 	if read, ok := r.Figures[StormReadBytes]; ok {
 		line("Storm\t%s read from storage", read.in("bytes"))
 	}
