@@ -174,6 +174,7 @@ configure() {
 		[osd]
 		# Relative, because a socket's path is short. Without one, "ceph tell" hangs.
 		admin_socket = osd\$id.asok
+		${OSD_DISKS:+bluestore_block_path = $OSD_DISKS\$id}
 	CONF
 	mv "ceph.conf.$$" ceph.conf
 }
