@@ -28,4 +28,4 @@ The store's front and Ceph share the other cores with the driver, so give them s
 | The model, 12 nodes | 2; 44 | 1 | 2.8; 2.6 | 232 |
 | Ceph, 4 OSDs | 1; 70 | 1 | 37; 12 | 943 |
 
-On Ceph the host sent four times what it needed to, which is how SLOW-1 showed on real machines.
+On Ceph the host sent four times as much, which is how SLOW-1 showed on real machines.

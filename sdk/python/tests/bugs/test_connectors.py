@@ -159,8 +159,10 @@ def test_an_uploaded_link_belongs_to_the_default_user(yard, tmp_path):
 def test_a_copy_that_a_fault_has_interrupted_is_made_again(cluster, tmp_path, step):
     yard = cluster.start()
     sh('cd "$1"; echo text >file; tar -cf x.tar file', tmp_path)
+    # A step ends with a script that kills its processes, which this shell stretches once the files are there.
     (tmp_path / "Dockerfile").write_text(f"""FROM base
-RUN printf '#!/bin/sh\\n[ -e /d ] || exit; touch /began; sleep 3' >/usr/bin/ipcs
+RUN printf '#!/bin/sh\\n[ -e /d ] && touch /began && sleep 3; exec /bin/shell "$@"' >/slow \\
+    && mv /bin/bash /bin/shell && install /slow /bin/bash
 {step} x.tar /d/""")
     build = background(cluster.cli, "image", "build", tmp_path, "-t", "it")
     until(lambda: any(outcome(yard.sandbox(b.id).stat, "/began") == "done" for b in yard.sandboxes()), "its step's end")
