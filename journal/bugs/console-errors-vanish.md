@@ -13,3 +13,6 @@
 **Test.** `TestConsoleKeepsTheErrorOfAClick`, in `test/e2e/console_bugs_test.go`. It has the refused fork alone.
 
 **Cost.** None is known.
+
+**Two more forms.** A failed cleanup replaced the error that named the fork which lived on; both are now shown. And an error stayed after the same click had succeeded; that now clears it.
+`TestConsoleNamesAForkThatItCouldNotDestroy` and `TestConsoleClearsAnErrorOnceTheSameClickSucceeds` both fail on 7865d2df.

@@ -13,3 +13,8 @@
 **Test.** `TestConsoleSaysThatItsGatewayHangs`, in `test/e2e/console_bugs_test.go`. It has the hung gateway alone.
 
 **Cost.** None is known.
+
+**The log of an open dialog** was read only once, so a command that had ended, or whose host was lost, still read "running". It is now read with the facts, and is dimmed with the reason if that fails.
+A search with a stray `%` in the address left the page blank. `TestConsoleFollowsTheLogOfAnOpenDialog` and `TestConsoleOpensWithAStrayPercentSign` both fail on 7865d2df.
+
+**Left.** A deleted snapshot cuts the lineage in the tree, in `forkyard tree` too, because a snapshot names only its parent. Storing a snapshot's generation would show that two snapshots of one sandbox are in one line. That was not built.

@@ -5,12 +5,14 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/test/clustertest"
 )
@@ -88,14 +90,55 @@ func TestConsoleSaysThatItsGatewayHangs(t *testing.T) {
 	}
 }
 
+// traceAChild leaves a sandbox that cannot be captured.
+const traceAChild = `python3 -c 'import ctypes, subprocess, time
+subprocess.Popen(["sleep", "999"], preexec_fn=lambda: ctypes.CDLL(None).ptrace(0, 0, 0, 0))
+open("/ready", "w"); time.sleep(999)' >/dev/null 2>&1 & until [ -e /ready ]; do sleep 0.05; done`
+
 func TestConsoleKeepsTheErrorOfAClick(t *testing.T) {
 	page, _, box := signedIn(t, nil)
-	sh(t, box, `python3 -c 'import ctypes, subprocess, time
-subprocess.Popen(["sleep", "999"], preexec_fn=lambda: ctypes.CDLL(None).ptrace(0, 0, 0, 0))
-open("/ready", "w"); time.sleep(999)' >/dev/null 2>&1 & until [ -e /ready ]; do sleep 0.05; done`)
+	sh(t, box, traceAChild)
 	said := inPage(page, t, `await click("#boxes", "open a fork"); return until(alerts)`)
 	if inPage(page, t, `await sleep(5); return alerts()`) != said {
 		t.Errorf("the error %q is gone after 5 s", said)
+	}
+}
+
+func TestConsoleFollowsTheLogOfAnOpenDialog(t *testing.T) {
+	page, _, box := signedIn(t, nil)
+	must(box.Exec(page, &api.ExecRequest{Script: "until [ -e /go ]; do sleep 0.1; done; exit 7", Background: true}, client.Output{}))(t)
+	inPage(page, t, fmt.Sprintf(`await click("#boxes", %q); await find("#log", "running")`, box.ID))
+	sh(t, box, "touch /go")
+	if inPage(page, t, `await Promise.race([find("#log", "exit 7 after"), sleep(30)]); return $("#log").textContent.includes("exit 7 after")`) != "true" {
+		t.Error("the log does not show that its command has ended")
+	}
+}
+
+func TestConsoleNamesAForkThatItCouldNotDestroy(t *testing.T) {
+	page, c, _ := signedIn(t, nil)
+	inPage(page, t, `await click("#boxes", "open a fork"); await find("#screen", "#")`)
+	c.Kill()
+	said := inPage(page, t, `$("#shell-close").click(); await find("#failure-text", "etch"); await sleep(2); return $("#failure-text").textContent`)
+	if !strings.Contains(said, "could not be destroyed") {
+		t.Errorf("it says %q", said)
+	}
+}
+
+func TestConsoleClearsAnErrorOnceTheSameClickSucceeds(t *testing.T) {
+	page, _, box := signedIn(t, nil)
+	sh(t, box, traceAChild)
+	inPage(page, t, fmt.Sprintf(`await click("#boxes", %q); await click("#detail", "Pause"); await until(alerts)`, box.ID))
+	sh(t, box, "while kill -9 -1 2>/dev/null; do sleep 0.05; done")
+	if said := inPage(page, t, `await click("#detail", "Pause"); await find("#facts", "paused"); await Promise.race([until(() => !alerts()), sleep(30)]); return alerts()`); said != "" {
+		t.Errorf("a paused sandbox still has the error %q", said)
+	}
+}
+
+func TestConsoleOpensWithAStrayPercentSign(t *testing.T) {
+	page, c, _ := signedIn(t, map[string]string{"note": "50%"})
+	check(t, chromedp.Do(page, chromedp.Navigate("about:blank"), chromedp.Navigate(c.URL+"/console/#note=50%")))
+	if query := inPage(page, t, `await Promise.race([find("#boxes", "note=50%"), sleep(30)]); return $("#query").value`); query != "note=50%" {
+		t.Errorf("the search is for %q", query)
 	}
 }
 

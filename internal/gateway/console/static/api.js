@@ -18,7 +18,8 @@ export const newKey = () => `console-${crypto.getRandomValues(new Uint32Array(4)
 async function request(path, options) {
   if (/[^ -~]/.test(storedKey())) throw new Failure({ code: "unauthenticated" }); // no header can hold it
   const headers = { ...options.headers, "X-API-Key": storedKey() };
-  const response = await fetch(path, { ...options, headers });
+  const unanswered = (error) => Promise.reject(new Failure({ message: `the gateway has not answered (${error.message})` }));
+  const response = await fetch(path, { ...options, headers }).catch(unanswered);
   if (!response.ok) throw new Failure(await response.json().catch(() => ({ message: response.statusText })));
   return response;
 }

@@ -58,7 +58,7 @@ export async function showDetail(id) {
   for (const part of ["detail-problem", "facts", "log", "log-note"]) $(part).replaceChildren();
   showActions(id);
   if (!$("detail").open) $("detail").showModal();
-  await Promise.all([refreshDetail(), showLog(id)]);
+  await refreshDetail();
 }
 $("detail").oncancel = () => void choose();
 
@@ -72,21 +72,29 @@ function showActions(id, now) {
     button("Close", async () => (choose(), $("detail").close()), { id: "detail-close" }));
 }
 
-// refreshDetail reads the facts of the open dialog again, if there is one.
+// refreshDetail reads the facts and the log of the open dialog again, if there is one.
 export async function refreshDetail() {
   const id = $("detail-title").textContent, turn = ++reads;
   if (!isShown(id)) return;
-  const box = await read("Yard/GetSandbox", { id }).catch((error) => ({ error }));
-  if (turn !== reads || !isShown(id)) return;
+  // The two are shown as they come, since a host that has just died holds only the log up.
+  const isLatest = () => turn === reads && isShown(id);
+  const show = (method, draw) => read(method, { id }).catch((error) => ({ error })).then((answer) => isLatest() && draw(id, answer));
+  await Promise.all([show("Yard/GetSandbox", showFacts), show("Yard/GetLog", showLog)]);
+}
+
+function showFacts(id, box) {
   showActions(id, box.state);
   const shown = Object.entries(box.error ? { state: state(`unknown: ${box.error.message}`) } : facts(box)).filter(([, value]) => value);
   update($("facts"), ...shown.flatMap(([name, value]) => [make("dt", {}, name), make("dd", {}, ...[value].flat())]));
 }
 
-async function showLog(id) {
-  const { entries = [], dropped, saved } = await read("Yard/GetLog", { id });
-  if (!isShown(id)) return;
+function showLog(id, { entries = [], dropped, saved, error }) {
+  $("log").classList.toggle("old", Boolean(error));
+  if (error) {
+    $("log-note").textContent = `not refreshed: ${error.message}`;
+    return;
+  }
   const notes = [entries.length ? "the latest first" : "none", saved && "as of its last save", dropped && `${count(dropped)} earlier ones are not kept`];
   $("log-note").textContent = notes.filter(Boolean).join("; ");
-  $("log").replaceChildren(...entries.toReversed().map((entry) => logEntry(entry, id)));
+  update($("log"), ...entries.toReversed().map((entry) => logEntry(entry, id)));
 }

@@ -3,7 +3,7 @@ import { get, read, storeKey, storedKey } from "./api.js";
 import { refreshDetail, showDetail } from "./detail.js";
 import { plots } from "./plots.js";
 import { openFork, openRollout } from "./terminal.js";
-import { $, button, bytes, count, fill, make, moment, pairs, report, state, update } from "./view.js";
+import { $, button, bytes, count, dismiss, fill, make, moment, pairs, report, state, update } from "./view.js";
 
 const refreshEvery = 2000, shownHosts = 100;
 
@@ -87,7 +87,7 @@ function showTree({ snapshots = [] }) {
   const children = Map.groupBy(inOrder, (s) => (known.has(s.parent) ? s.parent : ""));
   const rows = (parent, depth) => (children.get(parent) ?? []).flatMap((s) => [
     [make("code", {}, "  ".repeat(Math.min(depth, 12)) + (depth ? "└ " : "") + s.id), moment(s.created),
-      s.logicalBytes ? bytes(s.logicalBytes) : "", bytes(s.newBytes), button("open a fork", () => openFork(s))],
+      s.logicalBytes ? bytes(s.logicalBytes) : "", bytes(s.newBytes), button("open a fork", () => openFork(s), { value: s.id })],
     ...rows(s.id, depth + 1),
   ]);
   fill("tree", ["id", "taken", "size", "added to the store", ""], rows("", 0));
@@ -97,7 +97,7 @@ function showSandboxes({ sandboxes = [] }) {
   fill("boxes", ["id", "state", "host", "created", "forked from", "labels", ""], sandboxes.map((s) => [
     button(make("code", {}, s.id), () => showDetail(s.id)), state(s.state.toLowerCase()), s.host ?? "", moment(s.created),
     make("code", { className: "clipped" }, s.parent ?? s.spec.image), make("span", { className: "clipped", title: pairs(s.labels) }, pairs(s.labels)),
-    button("open a fork", () => openRollout(s.id)),
+    button("open a fork", () => openRollout(s.id), { value: s.id }),
   ]));
 }
 
@@ -135,10 +135,7 @@ async function keepFresh() {
   if (open) setTimeout(keepFresh, refreshEvery);
 }
 
-$("dismiss").onclick = () => {
-  $("failure").hidden = true;
-  $("failure-text").textContent = "";
-};
+$("dismiss").onclick = dismiss;
 $("login").onsubmit = (event) => {
   event.preventDefault();
   storeKey($("key").value.trim());
@@ -148,6 +145,7 @@ $("search").onsubmit = (event) => {
   event.preventDefault();
   search($("query").value).catch(report);
 };
-$("query").value = decodeURIComponent(location.hash.slice(1));
+// Unlike decodeURIComponent, this takes a stray percent sign as it is.
+$("query").value = new URLSearchParams(`q=${location.hash.slice(1).replace(/[&+]/g, encodeURIComponent)}`).get("q");
 filter = parseQuery($("query").value);
 keepFresh();

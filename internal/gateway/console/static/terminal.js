@@ -1,6 +1,6 @@
 // A terminal into a fork. It is enough for a shell; `forkyard shell` runs full-screen programs.
 import { batch, call, newKey, read, stream } from "./api.js";
-import { choose, report } from "./view.js";
+import { choose } from "./view.js";
 
 const cols = 100, rows = 30, kept = 2000;
 const keys = {
@@ -52,18 +52,18 @@ export async function openRollout(sandbox) {
   const isChosen = choose();
   const { state, labels } = await read("Yard/GetSandbox", { id: sandbox });
   const snapshot = await call("Yard/TakeSnapshot", { target: { sandbox }, ttl, labels: apart(labels), lastSaved: state !== "LIVE" });
-  try {
-    await openFork(snapshot, sandbox, isChosen);
-  } finally {
-    await call("Yard/DeleteSnapshot", { id: snapshot.id, key: newKey() });
-  }
+  const errors = [];
+  await openFork(snapshot, sandbox, isChosen).catch((error) => errors.push(error.message));
+  await call("Yard/DeleteSnapshot", { id: snapshot.id, key: newKey() })
+    .catch((error) => errors.push(`The snapshot ${snapshot.id} could not be deleted: ${error.message}`));
+  if (errors.length) throw new Error(errors.join(". "));
 }
 
 // openFork forks a snapshot, and destroys the fork when the dialog closes, or if something else has been chosen meanwhile.
 export async function openFork(snapshot, original = snapshot.id, isChosen = choose()) {
   const [{ id }] = (await call("Yard/Fork", { snapshot: snapshot.id, ttl, labels: apart(snapshot.labels) })).sandboxes;
   if (isChosen()) await new Promise((closed) => showTerminal({ sandbox: id }, original, closed));
-  await batch("Yard/Destroy", id).catch((error) => report(new Error(`The fork ${id} could not be destroyed: ${error.message}`)));
+  await batch("Yard/Destroy", id).catch((error) => Promise.reject(new Error(`The fork ${id} could not be destroyed: ${error.message}`)));
 }
 
 async function showTerminal(target, original, onClose) {

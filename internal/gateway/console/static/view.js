@@ -8,11 +8,22 @@ export function make(name, properties, ...children) {
   return element;
 }
 
-// report shows the error of a click, until it is dismissed.
-export function report(error) {
+// reported is the click whose error is shown.
+let reported;
+
+// report shows the error of a click, until it is dismissed or the same click succeeds.
+export function report(error, click) {
+  reported = click;
   $("failure-text").textContent = error.message;
   $("failure").hidden = false;
   if ($("detail").open) $("detail-problem").textContent = error.message;
+}
+
+// dismiss takes the error away.
+export function dismiss() {
+  reported = undefined;
+  $("failure").hidden = true;
+  for (const part of ["failure-text", "detail-problem"]) $(part).replaceChildren();
 }
 
 let choices = 0;
@@ -22,7 +33,13 @@ export function choose() {
   return () => choice === choices;
 }
 
-export const button = (text, act, properties = {}) => make("button", { ...properties, onclick: async () => act().catch(report) }, text);
+// A button's text and value name its click, so the value must say what it acts on.
+export function button(text, act, properties = {}) {
+  const element = make("button", properties, text), click = `${element.textContent} ${element.value}`;
+  element.onclick = () => act().then(() => reported === click && dismiss(), (error) => report(error, click));
+  return element;
+}
+
 export const state = (text) => make("span", { className: { live: "", paused: "dim" }[text] ?? "bad" }, text);
 export const count = (n) => Number(n ?? 0).toLocaleString("en");
 export const moment = (text) => (text ? new Date(text).toLocaleString("sv") : "");
