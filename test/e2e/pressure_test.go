@@ -13,7 +13,8 @@ import (
 // A host whose memory is mostly shared offloads what siblings have written, and leaves them running.
 func TestAFullHostOffloadsWrittenMemory(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB").AcceptInterrupted()
+	// It is not a copy: what the import leaves in the host's memory is part of what fills it.
+	c := clustertest.Start(t, "--new-cluster", "--hosts", "1", "--host-memory", "1GiB").AcceptInterrupted()
 	parent := must(c.Create(t.Context(), "base", client.Options{}))(t)
 	serve(t, parent, `
 heap = bytearray(os.urandom(1 << 20)) * 360

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -97,5 +100,74 @@ func TestAChangeAffectsWhatDependsOnIt(t *testing.T) {
 		if got != want {
 			t.Errorf("%s affects %q, want %q", file, got, want)
 		}
+	}
+}
+
+func TestOnlyQuietLanesShareCores(t *testing.T) {
+	narrow, wide := &suite{cores: 2}, &suite{cores: 4}
+	busy, small := &lane{suite: narrow, kind: alone, use: 0.15}, func() *lane { return &lane{suite: narrow, use: 0.25} }
+	waiting := []*lane{busy, small(), {suite: wide, kind: alone}, small(), small(), {suite: narrow, kind: alone, use: 0.05}}
+	p, got := newPool([]int{0, 1, 2, 3, 4, 5}), ""
+	for i, s := p.place(waiting); s != nil; i, s = p.place(waiting) {
+		got += fmt.Sprint(i, s.cores)
+		waiting = slices.Delete(waiting, i, i+1)
+	}
+	// The last two cores are kept for the wide lane, and a third small one would pass mostUse.
+	if want := "0 [0 1]0 [2 3]1 [2 3]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestATestIsQuietOnlyIfTheRecordSaysSo(t *testing.T) {
+	costs, s := record{"p::calm": {60, 6, 0.5}, "p::bursts": {60, 20, 1.9}, "p::test_it_is_scored": {60, 1, 0}}, &suite{cores: 2}
+	for name, want := range map[string]kind{"calm": quiet, "bursts": alone, "new": alone, "test_it_is_scored": alone, "whose_disk_has_died": last} {
+		if test := (test{s, "p", name}); kindOf(test, costs.of(test)) != want {
+			t.Errorf("%s is not of kind %d", name, want)
+		}
+	}
+}
+
+func TestParallelTestsShareTheirCosts(t *testing.T) {
+	s, output, costs := &suite{}, "", map[test]cost{}
+	a, b, samples := test{s, "p", "TestA"}, test{s, "p", "TestB"}, []sample{{}}
+	for i, lines := range []string{
+		"", "=== RUN   TestA\n=== PAUSE TestA\n", "=== RUN   TestB\n=== RUN   TestB/x\n", "=== CONT  TestA\n", "--- PASS: TestB (2.00s)\n", "--- PASS: TestA (2.00s)\n",
+	} {
+		output += lines
+		samples = append(samples, sample{float64(i + 1), float64(2 * (i + 1)), int64(len(output))})
+	}
+	apportion(samples, readEvents([]byte(output), 0, []test{a, b}), costs)
+	if want := (map[test]cost{a: {4, 8, 0}, b: {2, 4, 0}}); !maps.Equal(costs, want) {
+		t.Errorf("got %v", costs)
+	}
+}
+
+func TestStressChoosesNewAndChangedTests(t *testing.T) {
+	const goFile, pythonFile = "internal/a/a_test.go", sdk + "/tests/test_a.py"
+	files := map[string]string{
+		goFile: "package a\nfunc TestSame() {\n}\nfunc TestEdited() {\n\told()\n}\nfunc TestUser() { helper() }\nfunc helper() { old() }\n" +
+			"var someTests = map[string]func(){\n\"Same\": nil,\n\"Edited\": old,\n}\n",
+		"internal/a/table_test.go": "package a\nfunc TestTable() { run(someTests) }",
+		pythonFile:                 "def test_same(): pass\n@old\ndef test_marked(): pass\nP = 'old'\ndef test_user(): P\n",
+	}
+	checkout(t, files)
+	const commit = "git init -q; git add -A; git -c user.name=t -c user.email=t@example.org commit -qm first"
+	if out, err := exec.Command("sh", "-ec", commit+`; sed -i s/old/new/ "$@"; echo 'package a; func TestNew() {}' >internal/a/new_test.go`, "", goFile, pythonFile).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	tests, _ := findTests(t.Context())
+	for _, name := range []string{"test_same", "test_marked[1]", "test_user"} {
+		tests = append(tests, test{&suite{}, pythonFile, name})
+	}
+	edits, err := readEdits(t.Context(), "HEAD")
+	if err == nil {
+		tests, err = editedTests(tests, edits)
+	}
+	var got []string
+	for _, test := range tests {
+		got = append(got, test.name)
+	}
+	if want := "TestEdited TestUser TestTable/Edited TestNew test_marked[1] test_user"; err != nil || strings.Join(got, " ") != want {
+		t.Errorf("got %v, %v", got, err)
 	}
 }
