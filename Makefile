@@ -25,7 +25,7 @@ TORTURE_PACKAGES := $(TEST_PACKAGES) bzip2 cargo inotify-tools junit4 jupyter-no
 
 STOCK_PACKAGES := $(RUN_PACKAGES) openssh-client python3
 
-.PHONY: build release stock upgrade quick test test-changed stress record test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm soak model lint lint-providers generate clean linter minio venv npm run-deps test-deps
+.PHONY: build release stock upgrade quick test test-changed stress record budgets test-go test-python test-frameworks test-frameworks-newest demo faults faults-slow known promises random torture parity zdtm soak model lint lint-providers generate clean linter minio venv npm run-deps test-deps
 
 build:
 	CGO_ENABLED=0 go build -o bin/forkyard ./cmd/forkyard
@@ -57,8 +57,12 @@ record:
 	grep '^cost ' '$(LOG)' | cut -c6- >.cache/durations.txt
 	mv .cache/durations.txt test/lanes/durations.txt
 
+# Counts what each operation costs now, and writes that to the budgets in test/cost. It lowers the limits on shape, and never raises one.
+budgets: run-deps build
+	go test -count=1 -v ./test/cost -rewrite
+
 test-go:
-	$(LANES) sandbox process kernel cli units e2e attack programs bugs
+	$(LANES) sandbox process kernel cli units e2e attack programs bugs cost
 
 test-python:
 	$(LANES) python

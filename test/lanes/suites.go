@@ -87,6 +87,7 @@ var suites = []*suite{
 	{name: "programs", lanes: 2, cores: 4, needs: clusterNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
 	{name: "upgrade", lanes: 3, cores: 4, needs: []string{"binary", "base", "cluster", "venv", "released"}, reads: []string{product, "scripts/released.sh"}, packages: []string{"test/upgrade"}, flags: race},
 	{name: "bugs", cores: 2, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/scale", "test/soak"}, flags: race},
+	{name: "cost", lanes: 1, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"test/cost"}},
 
 	{name: "verifiers", cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/test_verifiers.py", markers: "not known", venv: verifiersVenv},
 	{name: "frameworks", cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "not known", venv: harborVenv},
