@@ -155,9 +155,13 @@ model:
 	test/model/check.sh
 	test/model/simulate.sh
 
+RIGS := scripts/rig.py scripts/host_rig.py $(wildcard scripts/slice*.py)
 lint: linter venv
 	golangci-lint run
 	cd sdk/python && $(VENV)/bin/ruff check && $(VENV)/bin/ruff format --check && $(VENV)/bin/mypy
+	$(VENV)/bin/ruff check --config sdk/python/pyproject.toml $(RIGS)
+	$(VENV)/bin/ruff format --check --config sdk/python/pyproject.toml $(RIGS)
+	$(VENV)/bin/mypy --strict --follow-imports silent $(RIGS)
 
 # The providers can be checked only beside their frameworks.
 lint-providers:

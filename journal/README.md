@@ -136,7 +136,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [What E2B's protocol cannot carry](e2b-refusals.md); [handles and warnings](handles-and-warnings.md); [no keys in the clear](no-keys-in-the-clear.md)
 - [Unread input](unread-input.md); [a stop ends a call](a-stop-ends-a-call.md); [state that the kernel hides](state-the-kernel-hides.md)
 - [A cluster's level](cluster-level.md), and [the saves of earlier builds](earlier-saves.md)
-- [CI in lanes](ci-lanes.md); [an independent check of these cures](runs/check-of-the-cures.md)
+- [CI in lanes](ci-lanes.md); [budgets of counts and of shape](budgets.md); [an independent check of these cures](runs/check-of-the-cures.md)
 - [One account of lost time, and a bound on it](max-lost.md)
 - [Programs' own timers](own-timers.md); [a check of the changes after those](runs/check-of-the-growth.md)
 
