@@ -81,7 +81,7 @@ var suites = []*suite{
 	{name: "process", lanes: 1, cores: 4, needs: goNeeds, packages: []string{"internal/sandbox/process/..."}, flags: race},
 	{name: "kernel", lanes: 1, cores: 3, needs: goNeeds, packages: []string{"internal/sandbox/..."}, flags: race},
 	{name: "cli", lanes: 1, cores: 2, needs: clusterNeeds, reads: clusterReads, packages: []string{"internal/cli", "internal/bench/..."}, flags: race},
-	{name: "units", lanes: 4, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "test/docs", "test/faults/...", "test/lanes"}, flags: race},
+	{name: "units", lanes: 4, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "scripts/...", "test/docs", "test/faults/...", "test/lanes"}, flags: race},
 	{name: "e2e", lanes: 2, cores: 4, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/e2e"}, flags: race},
 	{name: "attack", lanes: 1, cores: 4, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/attack"}, flags: race},
 	{name: "programs", lanes: 2, cores: 4, needs: clusterNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
