@@ -10,7 +10,7 @@ No framework tells its sandbox whose command it runs. An agent's commands must s
 
 | Framework | What we use | What we rejected |
 |---|---|---|
-| Harbor | It enters `with_default_user` around a verifier, from a function whose name ends in `_verifier`. Its own `rm`, `chmod` and directory helpers are left out. | Matching the test script's name misses custom verifiers. Looking for a verifier on each command's stack misses one that starts tasks. |
+| Harbor | It enters `with_default_user` around each phase. Any phase that we do not know as an agent's is a verifier's, and so is any command from the package `harbor.verifier`. Its own `rm`, `chmod` and directory helpers are left out. | We first looked for a function named `*_verifier`, which a rename would have turned into no bound at all. Matching the test script's name misses custom verifiers. Looking for a verifier on each command's stack misses one that starts tasks. |
 | Inspect | Its context variable for the origin of a call, which is private. It also covers a score that a solver asks for. | The transcript's spans are public, but a long sample evicts them, and an intermediate score has none. |
 | verifiers | A wrapper around `Task.score` sets a context variable. | Rewards run under `gather`, so the stack shows nothing. The trace's timing cannot tell a scorer from another rollout's agent in a borrowed runtime, and an isolated grader's sandbox has no rollout. |
 
@@ -34,6 +34,7 @@ The snapshot is the price. These are times of `true` as a grader's command, on f
 | 100 MiB | 5 | 303 to 313 | 29 to 45 |
 | 900 MiB (one run) | 8 | 2,346 | 54 |
 
+The snapshot also stops the agent's jobs for a moment. If that takes over a second while one has a connection with the outside, the trial fails where it would have been scored.
 So a sandbox that has written over 1 GiB is graded once. `Snapshot.grade` took 103 ms, against 113 ms for the same four calls by hand (medians of nine).
 
 ## Wrong guesses

@@ -27,6 +27,9 @@ from .sandbox import AsyncSandbox, Egress
 
 #: The faults that trials have met, by their ids. A separate verifier must not score what such a trial has left.
 _faults: dict[object, ForkyardError] = {}
+#: The functions in which Harbor sets up or runs an agent. Any other phase counts as a verifier's, so that a release
+#: which renames one bounds too many commands, and not too few.
+_AGENT_PHASES = frozenset({"_prepare", "_prepare_step", "_run_agent_phase", "teardown"})
 #: Harbor's own commands before the tests. They have no timer and give no reward, so they need no bound.
 _HOUSEKEEPING = re.compile(r"rm -f -- /logs/verifier/reward\.txt /logs/verifier/reward\.json|chmod \+x [\w./-]+")
 
@@ -170,7 +173,8 @@ class ForkyardEnvironment(BaseEnvironment):
     def with_default_user(self, user: str | int | None) -> Generator[None, None, None]:
         """Harbor runs an agent or a verifier within this. Nothing else tells us which, or of a step's timeout."""
         was_verifying = self._is_verifying
-        self._is_verifying |= any(function.endswith("_verifier") for function in _callers_in("harbor.trial."))
+        phases = _callers_in("harbor.trial.")
+        self._is_verifying |= bool(phases) and _AGENT_PHASES.isdisjoint(phases)
         try:
             with super().with_default_user(user):
                 yield
@@ -183,7 +187,8 @@ class ForkyardEnvironment(BaseEnvironment):
 
     def _is_grading(self, command: str) -> bool:
         """Harbor's helpers for directories and files also run commands while it verifies."""
-        return self._is_verifying and not (_HOUSEKEEPING.fullmatch(command) or _callers_in("harbor.environments."))
+        is_verifying = self._is_verifying or bool(_callers_in("harbor.verifier."))
+        return is_verifying and not (_HOUSEKEEPING.fullmatch(command) or _callers_in("harbor.environments."))
 
     def _note_timeout(self) -> None:
         """An agent may run out of time between our calls. Harbor then writes that down before it verifies."""
