@@ -56,7 +56,8 @@ serve() {
 }
 
 # The janitors may be on machines that are yet to start.
-healthy() { answers "$1" || [[ $(curl -s --noproxy '*' -m 2 "$1") == *"no janitor is running"* ]]; }
+# After a stop of the whole cluster, they serve, but collect nothing until the operator's word.
+healthy() { answers "$1" || [[ $(curl -s --noproxy '*' -m 2 "$1") =~ "no janitor is running"|"was stopped at once" ]]; }
 
 # Unlike etcd and Ceph, it waits only for the $names that dispatch was given.
 await() {

@@ -115,7 +115,7 @@ func fsckCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "fsck", Short: "Check that everything acknowledged is in storage, and intact", Args: cobra.NoArgs}
 	// Off by default: FsckRequest.quick in api/yard.proto says why.
 	cmd.Flags().BoolVar(&req.Quick, "quick", false, "check trees and that packs exist, without reading data")
-	cmd.Flags().BoolVar(&req.TakeOver, "take-over", false, "after a restore, start to use the store; give this only if the cluster that was backed up is gone for good, or has another store")
+	cmd.Flags().BoolVar(&req.TakeOver, "take-over", false, "after a restore or a stop of all hosts and janitors, take the store over; give this only if no original of this cluster still needs that store")
 	restored := cmd.Flags().Bool("restored", false, "first declare that etcd and the store were both restored from a backup; every sandbox is then lost until it is resumed")
 	// Off by default: DeclareRestoreRequest.force in api/yard.proto says why.
 	force := cmd.Flags().Bool("force", false, "with --restored: declare it although hosts are running sandboxes, which lose what they have not saved")

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// The store is probed every probeInterval, and every failingInterval while it fails.
-	probeInterval, failingInterval = 10 * time.Second, time.Second
+	probeInterval, failingInterval = ledger.HostClaimInterval, time.Second
 	// stalledAfter is how long a fault must have held a command up before the host reports it.
 	stalledAfter = 5 * time.Second
 )
@@ -29,7 +30,8 @@ func (h *Host) probeStore() {
 		delay = failingInterval
 	}
 	for sleep(h.life, delay) {
-		if err := blob.Probe(h.life, h.config.Store); err != nil {
+		claim, err := blob.ProbeFor(h.life, h.config.Store, ledger.ClaimName)
+		if err != nil {
 			problem := "it cannot reach the store"
 			if code := blob.Refusal(err); code != "" {
 				problem += ", which answers " + code
@@ -39,6 +41,10 @@ func (h *Host) probeStore() {
 			continue
 		}
 		h.store.NoteProbe("")
+		// A host that is frozen lets a claim pass, or one that is cut off from etcd could keep its own cluster from starting.
+		if claim != nil && h.given.Fence.Open() && !h.storeUnchecked.Load() {
+			_, _ = h.ledger.ObjectToColdStart(h.life, h.config.Store, claim) // a janitor objects too
+		}
 		h.recheckStore()
 		if delay = probeInterval; h.checkStore(h.life, h.life) != nil {
 			delay = failingInterval

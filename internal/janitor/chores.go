@@ -66,7 +66,8 @@ func (j *Janitor) repeat(ctx context.Context, c chore) error {
 
 // isReported reports whether the status has the cause of a chore's failure already.
 func (j *Janitor) isReported(err error) bool {
-	return j.stranded() || slices.ContainsFunc([]error{errRestored, errHeld, errBackingUp, errWrongStore, ledger.ErrStoreInUse, blob.ErrLifecycle}, func(cause error) bool { return errors.Is(err, cause) })
+	reported := []error{errRestored, errHeld, errBackingUp, errWrongStore, errColdStart, errOriginalRuns, ledger.ErrStoreInUse, blob.ErrLifecycle}
+	return j.stranded() || slices.ContainsFunc(reported, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // awaitListed waits until the janitor can tell whether it is first, or until it finds that etcd is too full to list it.

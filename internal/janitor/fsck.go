@@ -32,6 +32,11 @@ const (
 // delete. If nothing is missing or damaged, it accepts a restored etcd or a
 // copied store, and collection goes on.
 func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResponse, error) {
+	if req.TakeOver {
+		if err := j.endColdStart(ctx); err != nil {
+			return nil, err
+		}
+	}
 	marks, err := j.readMarks(ctx)
 	if err == nil && req.TakeOver && marks.Unclaimed() && !marks.WrongStore() {
 		err = j.takeOver(ctx, marks.StoreMark)
@@ -49,6 +54,9 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 			res.Missing, res.Damaged = again.GetMissing(), again.GetDamaged()
 			return isWhole(res), err
 		})
+		if err == nil && isWhole(res) { // no other cluster runs on a store that was behind this one's etcd
+			j.start.judged.Store(true)
+		}
 	}
 	if err == nil && isWhole(res) && (marks.Restored || marks.WrongStore()) {
 		err = j.resumeCollection(ctx, marks.StoreMark)

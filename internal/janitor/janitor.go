@@ -72,6 +72,7 @@ type Janitor struct {
 	stock    stock
 	clock    *clock
 	refusals refusals
+	start    start
 	// pausing has the incarnations that are being asked to pause expired sandboxes.
 	pausing sync.Map
 	self    atomic.Pointer[ledger.Incarnation]
@@ -118,6 +119,7 @@ func New(config Config) (*Janitor, error) {
 	return &Janitor{
 		config: config, ledger: config.Ledger, store: config.Store,
 		roots: config.Ledger.NewRootReader(), stock: stock{large: largeStore}, partBytes: leastPartBytes, doubt: cache.DoubtFor,
+		start:   start{judging: make(chan struct{}, 1)},
 		members: members, clock: newClock(members, wallClock), parallelRoots: parallel, compacting: make(chan struct{}, 1),
 		chunks: func() (snapshot.Reader, error) {
 			return cache.New(cache.Config{Store: config.Store, MemoryBytes: 512 << 20, MaxStoreReads: 2 * parallel})
@@ -147,6 +149,12 @@ func (j *Janitor) Run(parent context.Context) error {
 		})
 	}
 	every("renewing", ledger.RenewInterval, 0, j.renew)
+	every("judging the start", markInterval, 0, func(ctx context.Context) error {
+		if j.self.Load() == nil || j.wrongStore.Load() || j.stranded() { // the probes find when that ends
+			return nil
+		}
+		return j.judgeStart(ctx)
+	})
 	every("probing the store", probeInterval, 0, j.probeStore)
 	every("looking for claims", ledger.ClaimInterval, 0, j.objectToClaim)
 	every("the bucket's rules", lifecycleInterval, 0, j.checkLifecycle)
@@ -198,6 +206,7 @@ func (j *Janitor) renew(ctx context.Context) error {
 		if err := j.ledger.Renew(ctx, self, j.load()); !errors.Is(err, ledger.ErrDead) {
 			return err
 		}
+		j.start.judged.Store(false)
 	}
 	// Before registering, so that a restore does not void the new incarnation too.
 	checking, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -226,12 +235,15 @@ func (j *Janitor) checkStore(ctx context.Context) error {
 }
 
 func (j *Janitor) load() *api.Load {
-	load := &api.Load{Stranded: j.stranded(), StoreUnchecked: j.storeUnchecked.Load()}
+	load := &api.Load{Stranded: j.stranded(), StoreUnchecked: j.storeUnchecked.Load() || !j.hasJudgedStart()}
 	if j.wrongStore.Load() {
 		load.Problems = []string{api.FailureOf(errWrongStore).Message}
 	}
 	if j.storeInUse.Load() {
 		load.Problems = append(load.Problems, ledger.ErrStoreInUse.Error())
+	}
+	if problem := j.start.problem(); problem != nil {
+		load.Problems = append(load.Problems, api.FailureOf(problem).Message)
 	}
 	if problem := j.lifecycleProblem.Load(); problem != nil {
 		load.Problems = append(load.Problems, *problem)

@@ -40,6 +40,8 @@ func newJanitor(t testing.TB, etcd kv.Store, store blob.Store) *Janitor {
 	t.Cleanup(func() { l.Close() })
 	j := must(New(Config{Ledger: l, Store: store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
 	j.doubt = 0
+	// Most tests' hosts never renew, so every start would be cold. The simulation and cold_start_test.go judge theirs.
+	j.start.judged.Store(true)
 	return j
 }
 

@@ -26,6 +26,7 @@ func (j *Janitor) readMarks(ctx context.Context) (ledger.Marks, error) {
 		return m, err
 	}
 	j.wrongStore.Store(m.WrongStore())
+	j.start.locked.Store(m.ColdStart)
 	j.markSeen.Store(m.Stored > 0 && !m.WrongStore() && !m.Unclaimed())
 	j.storeInUse.Store(m.Unclaimed() && !m.WrongStore() && !j.config.OwnsStore)
 	if j.config.OwnsStore {
@@ -50,8 +51,12 @@ func (j *Janitor) checkMark(ctx context.Context) (ledger.Marks, error) {
 
 // markStore returns a later mark than m.
 func (j *Janitor) markStore(ctx context.Context, m ledger.Marks) (ledger.Marks, error) {
+	if err := j.judgeStart(ctx); err != nil {
+		return m, err
+	}
 	m, err := j.ledger.MarkStore(ctx, j.store, m)
 	if err == nil {
+		j.start.ownMark.Store(m.Rev)
 		j.storeInUse.Store(false)
 	} else if errors.Is(err, ledger.ErrWrongStore) {
 		err = errWrongStore
@@ -77,6 +82,9 @@ func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 // safeRevision returns a revision from after the call began, such that a restore
 // of etcd to any earlier one will be noticed. If the store is too full for the mark, it returns the revision with that error.
 func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
+	if err := j.checkNoColdStart(ctx); err != nil {
+		return 0, err
+	}
 	m, err := j.checkMark(ctx)
 	if err != nil {
 		return 0, err
@@ -114,6 +122,9 @@ func (j *Janitor) markOnDemand(ctx context.Context) error {
 
 // checkWritable comes before a compaction or a purge.
 func (j *Janitor) checkWritable(ctx context.Context) error {
+	if err := j.checkNoColdStart(ctx); err != nil {
+		return err
+	}
 	m, err := j.checkMark(ctx)
 	if err == nil && m.Held {
 		err = errHeld
@@ -137,7 +148,7 @@ func (j *Janitor) objectToClaim(ctx context.Context) error {
 	defer cancel()
 	claimed, err := j.ledger.ObjectToClaim(ctx, j.store)
 	if claimed {
-		slog.Warn("janitor: a restored backup of etcd has claimed this cluster's store; give it a copy", "err", err)
+		slog.Warn("janitor: a copy or a restored backup of etcd has claimed this cluster's store; give it a copy", "err", err)
 	}
 	return nil // the probes report an outage
 }

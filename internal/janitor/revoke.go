@@ -92,7 +92,7 @@ func (j *Janitor) revoke(ctx context.Context, ids []ledger.IncarnationID, revoke
 func (j *Janitor) sweepTerms() func(context.Context) error {
 	sweeper := &ledger.TermSweeper{Ledger: j.ledger, Store: j.store}
 	return func(ctx context.Context) error {
-		if !j.markSeen.Load() {
+		if !j.markSeen.Load() || !j.hasJudgedStart() {
 			return nil
 		}
 		return errors.Join(sweeper.Sweep(ctx), blob.SweepComparisons(ctx, j.store))

@@ -397,6 +397,10 @@ func runJanitor(p *process) {
 	j.self.Store(self)
 	for err == nil && p.ctx.Err() == nil {
 		switch n := p.rand.IntN(10); {
+		case !j.hasJudgedStart():
+			p.do("judge", j.judgeStart)
+		case j.start.locked.Load():
+			p.do("end cold start", j.endColdStart)
 		case n < 5:
 			p.do("collect", func(ctx context.Context) error {
 				_, err := j.collect(ctx, new(api.CollectResponse))

@@ -1,6 +1,7 @@
 package janitor
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -180,6 +181,13 @@ func (w *world) checkTheEnd() {
 		time.Sleep(forkLifetime)
 	}
 	j.self.Store(must(l.Register(ctx, ledger.Member{})))
+	if must(l.GetStoreMark(ctx)).Stored > 0 { // and every member has gone, so this is a cold start
+		before := w.bucket.names(pack.Prefix)
+		if _, err := j.Collect(ctx, nil); !errors.Is(err, errColdStart) || !slices.Equal(before, w.bucket.names(pack.Prefix)) {
+			t.Errorf("a collection before the take-over gives %v", err)
+		}
+		check(t, j.endColdStart(ctx))
+	}
 	settle := func() {
 		_, err := j.Collect(ctx, nil)
 		check(t, err)

@@ -15,7 +15,9 @@ import (
 // one that is only silent, so it makes no mark until its operator says so. Even then it first puts a claim there, and waits for a janitor of an
 // earlier era to object.
 const (
-	claimName, objectionName = "claim", "objection"
+	// ClaimName is that of the claim's object. It holds an era, and at a cold start the claimant too (cold_start.go).
+	ClaimName     = "claim"
+	objectionName = "objection"
 	// ClaimInterval is how often a janitor looks for a claim.
 	ClaimInterval = time.Second
 	claimRounds   = 5
@@ -39,7 +41,7 @@ func (l *Ledger) TakeOver(m StoreMark) { l.proof.takenEra.Store(m.Era()) }
 func (l *Ledger) ClaimStore(ctx context.Context, store blob.Store, m StoreMark) error {
 	before, err := getIfAny(ctx, store, objectionName)
 	for round := 0; round < claimRounds && err == nil; round++ {
-		if err := errors.Join(store.Put(ctx, claimName, binary.AppendUvarint(nil, m.Era())), sleep(ctx, ClaimInterval)); err != nil {
+		if err := errors.Join(store.Put(ctx, ClaimName, binary.AppendUvarint(nil, m.Era())), sleep(ctx, ClaimInterval)); err != nil {
 			return err
 		}
 		objection, err := getIfAny(ctx, store, objectionName)
@@ -53,23 +55,34 @@ func (l *Ledger) ClaimStore(ctx context.Context, store blob.Store, m StoreMark) 
 	if err != nil {
 		return err
 	}
-	return store.Delete(ctx, claimName)
+	return store.Delete(ctx, ClaimName)
 }
 
-// ObjectToClaim answers a later era's claim on the store, and reports whether there was one.
+// ObjectToClaim answers a claim on the store by a later era or another etcd, and reports whether there was one.
 func (l *Ledger) ObjectToClaim(ctx context.Context, store blob.Store) (bool, error) {
-	claim, err := getIfAny(ctx, store, claimName)
+	claim, err := getIfAny(ctx, store, ClaimName)
 	if err != nil || claim == nil {
 		return false, err
 	}
-	era, _ := binary.Uvarint(claim)
+	era, claimant := decodeClaim(claim)
+	if claimant != "" {
+		return l.ObjectToColdStart(ctx, store, claim)
+	}
 	asking, cancel := context.WithTimeout(ctx, ClaimInterval)
 	defer cancel()
 	_, err = l.GetStoreMark(asking) // a cluster whose etcd is silent still needs its store
 	if own := l.proof.era.Load(); own == nil || *own >= era {
 		return false, err
 	}
-	return true, errors.Join(store.Put(ctx, objectionName, []byte(randomName())), store.Delete(ctx, claimName))
+	return true, errors.Join(store.Put(ctx, objectionName, []byte(randomName())), store.Delete(ctx, ClaimName))
+}
+
+func decodeClaim(claim []byte) (era uint64, claimant IncarnationID) {
+	era, n := binary.Uvarint(claim)
+	if n <= 0 {
+		return 0, ""
+	}
+	return era, IncarnationID(claim[n:])
 }
 
 func getIfAny(ctx context.Context, store blob.Store, name string) ([]byte, error) {

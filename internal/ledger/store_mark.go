@@ -33,6 +33,8 @@ type StoreMark struct {
 	Held bool
 	// ReadAt is etcd's revision when the mark was read.
 	ReadAt int64
+	// ColdStart says that collection is locked until the operator takes the store over (cold_start.go).
+	ColdStart bool
 
 	etcd    uint64
 	witness Witness
@@ -50,7 +52,7 @@ func (m StoreMark) Era() uint64 { return m.witness.era }
 // GetStoreMark reads the mark.
 func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey),
-		kv.Get(storeMovedKey), kv.Get(wantedMarkKey), kv.Get(heardKey), kv.Get(holdKey), kv.Get(provisionalKey))
+		kv.Get(storeMovedKey), kv.Get(wantedMarkKey), kv.Get(heardKey), kv.Get(holdKey), kv.Get(provisionalKey), kv.Get(coldStartKey))
 	if err != nil {
 		return StoreMark{}, err
 	}
@@ -66,6 +68,7 @@ func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	mark.witness, mark.eraRev = decodeWitness(res.Replies[4].One(), res.Replies[5].One()), res.Replies[4].One().Rev
 	mark.awaited, _ = binary.Uvarint(res.Replies[6].One().Value)
 	mark.storedRev, mark.movedRev, mark.Wanted = res.Replies[1].One().Rev, res.Replies[6].One().Rev, res.Replies[7].One().Rev > mark.Rev
+	mark.ColdStart = res.Replies[11].One().Rev != 0
 	if res.Replies[10].One().Rev == 0 {
 		l.provisional.Store(false)
 	}

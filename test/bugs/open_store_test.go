@@ -85,11 +85,8 @@ func TestAStoreThatRestartsOnARecentCopyIsNoticed(t *testing.T) {
 	}
 }
 
-// The drill is on a copy of etcd's disk, and nothing has been saved or collected since.
+// OT-1. The drill is on a copy of etcd's disk, and nothing has been saved or collected since.
 func TestADrillFromAFreshBackupCollectsNothing(t *testing.T) {
-	if knownbug.Shows(t, "OT-1", `the drill has collected`) {
-		return
-	}
 	s, drill, ctx := newSite(t), newSite(t), t.Context()
 	s.startOn(s.path("store"), s.path("store"))
 	must(s.withState(rand.Text()).Snapshot(ctx))(t)

@@ -18,15 +18,22 @@ const ProbeTimeout = 10 * time.Second
 
 // Probe returns nil if the store answers. It asks for an object that never exists.
 func Probe(ctx context.Context, store Store) error {
+	_, err := ProbeFor(ctx, store, "probe")
+	return err
+}
+
+// ProbeFor is Probe for an object that seldom exists. It returns the object's first bytes, if it does.
+func ProbeFor(ctx context.Context, store Store, name string) ([]byte, error) {
 	if s, _ := bucketOf(store); s == nil { // only a bucket counts its own silence
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, ProbeTimeout)
 		defer cancel()
 	}
-	if _, err := store.Get(asProbe(ctx), "probe", 0, 1); !errors.Is(err, ErrNotFound) {
-		return err
+	data, err := store.Get(asProbe(ctx), name, 0, 256)
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
 	}
-	return nil
+	return data, err
 }
 
 type probeKey struct{}
