@@ -31,9 +31,8 @@ type witnesses struct {
 	// took is how long the last one took, in nanoseconds.
 	took  atomic.Int64
 	round singleflight.Group
-	// last belongs to the round under way.
-	last string
-	own  ownWitness
+	kept  keptWitnesses
+	own   ownWitness
 	// storeInUse says that none may be put, as the last claim on the store has failed.
 	storeInUse atomic.Bool
 }
@@ -57,11 +56,17 @@ func (h *Host) witness(ctx context.Context, rev int64) error {
 	return nil
 }
 
-// noteSave is told of the records of each save that has landed.
+// noteSave is told of the records of each save or import that has landed.
 func (w *witnesses) noteSave(records []ledger.Record) {
 	for _, r := range records {
-		s, ok := r.(*ledger.Sandbox)
-		for was := w.saved.Load(); ok && was < s.Rev && !w.saved.CompareAndSwap(was, s.Rev); {
+		var rev int64
+		switch r := r.(type) {
+		case *ledger.Sandbox:
+			rev = r.Rev
+		case *ledger.Image:
+			rev = r.Rev
+		}
+		for was := w.saved.Load(); was < rev && !w.saved.CompareAndSwap(was, rev); {
 			was = w.saved.Load()
 		}
 	}
@@ -138,14 +143,19 @@ func (h *Host) storeWitness(since int64) error {
 	if err != nil {
 		return err
 	}
-	if err := h.writer().Put(h.life, next.Name(), nil); err != nil {
+	followsSave := w.saved.Load() > w.covered.Load()
+	if followsSave {
+		err = h.ledger.StoreSavedWitness(h.life, h.writer(), next)
+	} else {
+		err = h.writer().Put(h.life, next.Name(), nil)
+	}
+	if err != nil {
 		return err
 	}
-	if last := w.last; last != "" {
-		go func() { _ = h.config.Store.Delete(h.life, last) }() // or else a janitor does
+	if needless := w.kept.add(next, followsSave); needless != "" {
+		go func() { _ = h.config.Store.Delete(h.life, needless) }() // or else a janitor does
 	}
-	w.last = next.Name()
-	w.own.latest.Store(new(w.last))
+	w.own.latest.Store(new(next.Name()))
 	w.took.Store(int64(time.Since(began)))
 	w.covered.Store(rev)
 	return nil

@@ -71,7 +71,7 @@ func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 		return raised, err
 	}
 	// Each host leaves a witness, so there may be a thousand.
-	_, needless := ledger.Witnesses(m.Names)
+	needless := j.ledger.NeedlessWitnesses(m)
 	counts, _ := ledger.StoreMarkCounts(m.Names)
 	for _, count := range counts {
 		needless = append(needless, ledger.StoreMarkName(count))

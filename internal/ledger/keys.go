@@ -76,9 +76,10 @@ const (
 	coldStartKey   = "fy/cold-start"  // locks collection until a take-over, from level 4 on
 	provisionalKey = "fy/provisional" // until a janitor founds the cluster
 	restoredKey    = "fy/restored"
-	witnessKey     = "fy/witness" // its version is the count of a Witness
-	eraKey         = "fy/era"     // the floor of the last restore
-	floorKey       = "fy/floor"   // after a restore: the generation to which sandboxes are still being raised
+	witnessKey     = "fy/witness"       // its version is the count of a Witness
+	savedKey       = "fy/witness-saved" // the name of the latest Witness that is in the store and follows a save, from level 4 on
+	eraKey         = "fy/era"           // the floor of the last restore
+	floorKey       = "fy/floor"         // after a restore: the generation to which sandboxes are still being raised
 )
 
 // Names are lower-case letters and digits, so that ids fit in host names.

@@ -199,7 +199,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	// makes inc look alive for longer.
 	txn := kv.Txn{
 		If:   inc.remembered(),
-		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey)},
+		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey), kv.Get(savedKey)},
 		Else: inc.whyForgotten(),
 	}
 	txn.Then = append(txn.Then, deletions...)
@@ -211,7 +211,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		return l.forgotten(ctx, inc, res.Replies)
 	}
 	l.noteLevel(res.Replies[2].One())
-	l.noteStoredMark(res.Replies[3].One())
+	l.noteStoredMark(res.Replies[3].One(), res.Replies[4].One())
 	inc.noteClosed(abandoned)
 	inc.mu.Lock()
 	defer inc.mu.Unlock()

@@ -10,13 +10,14 @@ import (
 )
 
 // PartOf returns the cluster's own part of a store. A pack counts as stored only if the endpoint that has taken it then shows the
-// cluster's mark. A proof cannot say that: any endpoint may lead to another copy, or come to.
+// cluster's mark, or its last save (store_saved.go). A proof cannot say that: any endpoint may lead to another copy, or come to.
 func (l *Ledger) PartOf(store blob.Store) blob.Store {
-	return blob.Guarded(store, l.cluster, pack.Prefix, l.findMark)
+	return blob.Guarded(store, l.cluster, pack.Prefix, l.findMark, l.findLatest)
 }
 
-// noteStoredMark takes in storedMarkKey's pair, and returns its count.
-func (l *Ledger) noteStoredMark(p kv.Pair) uint64 {
+// noteStoredMark takes in the pairs of storedMarkKey and savedKey, and returns the mark's count.
+func (l *Ledger) noteStoredMark(p, saved kv.Pair) uint64 {
+	l.proof.saved.note(saved, p)
 	count, _ := binary.Uvarint(p.Value)
 	l.proof.stored.Store(count)
 	return count

@@ -38,12 +38,14 @@ type StoreMark struct {
 
 	etcd    uint64
 	witness Witness
+	// saved is the published witness, if savedRev is not zero (store_saved.go).
+	saved Witness
 	// awaited is what Stored must reach before any save is committed.
 	awaited uint64
 	// heard has the asks that were in the store of the mark Stored.
 	heard string
 
-	restoredRev, eraRev, storedRev, movedRev int64
+	restoredRev, eraRev, storedRev, movedRev, savedRev int64
 }
 
 // Era changes whenever a restore is declared.
@@ -52,7 +54,7 @@ func (m StoreMark) Era() uint64 { return m.witness.era }
 // GetStoreMark reads the mark.
 func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey),
-		kv.Get(storeMovedKey), kv.Get(wantedMarkKey), kv.Get(heardKey), kv.Get(holdKey), kv.Get(provisionalKey), kv.Get(coldStartKey))
+		kv.Get(storeMovedKey), kv.Get(wantedMarkKey), kv.Get(heardKey), kv.Get(holdKey), kv.Get(provisionalKey), kv.Get(coldStartKey), kv.Get(savedKey))
 	if err != nil {
 		return StoreMark{}, err
 	}
@@ -62,7 +64,9 @@ func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	var m recordpb.Mark
 	err = unmarshal(res.Replies[0].One(), &m)
 	mark := StoreMark{Count: m.Count, Rev: res.Replies[0].One().Rev, etcd: res.Cluster, restoredRev: res.Replies[2].One().Rev}
-	mark.Stored = l.noteStoredMark(res.Replies[1].One())
+	saved := res.Replies[12].One()
+	mark.Stored = l.noteStoredMark(res.Replies[1].One(), saved)
+	mark.saved, mark.savedRev = decodeSaved(saved), saved.Rev
 	mark.heard, mark.Held = string(res.Replies[8].One().Value), res.Replies[9].One().Rev != 0
 	mark.Moved, mark.Restored = mark.Rev != 0 && m.EtcdCluster != res.Cluster, mark.restoredRev != 0
 	mark.witness, mark.eraRev = decodeWitness(res.Replies[4].One(), res.Replies[5].One()), res.Replies[4].One().Rev
@@ -137,6 +141,7 @@ func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp
 	ch.require(guard, ErrConflict)
 	ch.spend(once, nil)
 	ch.put(restoredKey, nil)
+	ch.delete(savedKey)
 	ch.delete(holdKey) // which every backup that was made under one has
 	// Clients may have seen generations that etcd has forgotten, those of an earlier restore too. None rises as fast as time.
 	era := binary.AppendUvarint(nil, max(uint64(time.Now().UnixMilli()), after+1))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ type storeProof struct {
 	// takenEra is that of the last TakeOver.
 	takenEra atomic.Uint64
 	asks     asks
+	saved    savedWitnesses
 }
 
 func (p *storeProof) hold(m StoreMark) {
@@ -67,10 +69,12 @@ type Marks struct {
 	// Names are those under StoreMarkPrefix, and Top is the highest count among them.
 	Names []string
 	Top   uint64
+	// lacksSave says that Names lack the published witness.
+	lacksSave bool
 }
 
 // WrongStore reports whether the store is behind etcd.
-func (m Marks) WrongStore() bool { return m.Top < m.Stored }
+func (m Marks) WrongStore() bool { return m.Top < m.Stored || m.lacksSave }
 
 // ReadMarks lists the store's marks, and reads etcd's after that.
 func (l *Ledger) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err error) {
@@ -78,13 +82,18 @@ func (l *Ledger) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err 
 		return m, err
 	}
 	for {
-		before := m.Stored
+		before, savedBefore := m.Stored, m.savedRev
 		if m.Names, err = blob.Names(ctx, store, StoreMarkPrefix); err != nil {
 			return m, err
 		}
 		_, m.Top = StoreMarkCounts(m.Names)
 		// A listing is no snapshot: it can miss both the mark that went and the one that came.
-		if m.StoreMark, err = l.GetStoreMark(ctx); err != nil || !m.WrongStore() || m.Stored == before {
+		if m.StoreMark, err = l.GetStoreMark(ctx); err != nil {
+			return m, err
+		}
+		// Whoever has published another witness meanwhile has found the one before it.
+		m.lacksSave = m.savedRev != 0 && m.savedRev == savedBefore && !slices.Contains(m.Names, m.saved.Name())
+		if m.Top >= m.Stored || m.Stored == before {
 			return m, err
 		}
 	}
@@ -195,19 +204,22 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 		return m, err
 	}
 	putting := ctx
-	if !m.WrongStore() { // a mark at an endpoint of another copy would take the cluster there
+	if !m.WrongStore() { // a mark at an endpoint of another copy would take the cluster there, and its asks would prove hosts that only reach it
 		putting = blob.GuardFirst(ctx)
 	}
 	if err := store.Put(putting, StoreMarkName(m.Count), nil); err != nil {
 		return m, err
 	}
-	heard, err := l.hearAsks(ctx, store)
+	heard, err := l.hearAsks(putting, store)
 	if err != nil {
 		return m, err
 	}
 	confirm, moves := new(change), !l.proof.held.Load()
 	if heard != m.heard {
 		confirm.put(heardKey, []byte(heard))
+	}
+	if m.WrongStore() { // the operator has accepted it without that witness
+		confirm.delete(savedKey)
 	}
 	confirm.require(kv.Unchanged(eraKey, m.eraRev), ErrConflict)
 	confirm.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
@@ -218,7 +230,7 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 	if m.storedRev, err = l.apply(ctx, confirm); moves {
 		m.movedRev = m.storedRev
 	}
-	m.Stored, m.Top, m.heard = m.Count, m.Count, heard
+	m.Stored, m.Top, m.heard, m.lacksSave = m.Count, m.Count, heard, false
 	return m, err
 }
 

@@ -3,11 +3,8 @@
 package bugs
 
 import (
-	"bytes"
 	"crypto/rand"
-	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -20,23 +17,8 @@ import (
 	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
-// mirrorTo is a fault that gives replica each request too, for as long as while says.
-func mirrorTo(replica http.Handler, while func() bool) *func(http.ResponseWriter, *http.Request, http.Handler) {
-	return new(func(w http.ResponseWriter, r *http.Request, real http.Handler) {
-		if body, err := io.ReadAll(r.Body); err == nil {
-			copied := r.Clone(r.Context())
-			if copied.Body, r.Body = io.NopCloser(bytes.NewReader(body)), io.NopCloser(bytes.NewReader(body)); while() {
-				replica.ServeHTTP(httptest.NewRecorder(), copied)
-			}
-			real.ServeHTTP(w, r)
-		}
-	})
-}
-
+// OU-15.
 func TestNoSaveIsAcknowledgedAtAnEndpointThatBecomesAReplica(t *testing.T) {
-	if knownbug.Shows(t, "OU-15", `only the replica has a pack`) {
-		return
-	}
 	s, store, replica := newSite(t), newBucket(), newBucket()
 	right, wrong := store.listen(t), store.listen(t)
 	defer s.shutDown()
@@ -60,10 +42,9 @@ func TestNoSaveIsAcknowledgedAtAnEndpointThatBecomesAReplica(t *testing.T) {
 	}
 }
 
+// OU-16.
 func TestAStoreThatRestartsOnARecentCopyIsNoticed(t *testing.T) {
-	if knownbug.Shows(t, "OU-16", `the copy has got the pause`) {
-		return
-	}
+	t.Parallel()
 	s, store, recent, ctx := newSite(t), newBucket().listen(t), newBucket(), t.Context()
 	defer s.shutDown()
 	var copied atomic.Bool

@@ -6,7 +6,6 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -114,7 +113,7 @@ func (g *guarding) checkAgreement(ctx context.Context, s *s3Store, c *minio.Core
 		return ctx.Err()
 	}
 	if a.lacking() > 0 {
-		return fmt.Errorf("%w: another endpoint lacks what %s is given, so one of them is a copy", ErrOtherStore, c.EndpointURL().Host)
+		return errCopy(c)
 	}
 	return nil
 }
@@ -155,7 +154,7 @@ func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) 
 func (g *guarding) lookForProbe(ctx context.Context, other endpointView, a *agreement) (answered bool) {
 	for ctx.Err() == nil {
 		_, sees, err := other.store.read(ctx, other.client, g.prefix+a.probe, 0, 1)
-		if err != nil && (!isFinal(err) || errorCode(err) != minio.NoSuchKey) || err == nil && !sees {
+		if err != nil && !isNoSuchKey(err) || err == nil && !sees {
 			return answered
 		}
 		view := &readingView{endpointView: other}

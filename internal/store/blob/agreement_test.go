@@ -43,12 +43,13 @@ func TestAReplicaThatStopsWhileBehindHoldsNoWriteUpForGood(t *testing.T) {
 	var stopped atomic.Bool
 	var mark atomic.Int64
 	s := openHosts(t, ownStore(t, new(atomic.Bool)), ownStore(t, &stopped)).(*s3Store)
-	g := Guarded(s, "cluster", "packs/", func(ctx context.Context, v View) error {
+	hasMark := func(ctx context.Context, v View) error {
 		if !v.Has(ctx, fmt.Sprint("mark/", mark.Load())) {
 			return ErrOtherStore
 		}
 		return nil
-	}).(prefixed).guarding
+	}
+	g := Guarded(s, "cluster", "packs/", hasMark, hasMark).(prefixed).guarding
 	original, replica := s.endpoints.all[0].client, s.endpoints.all[1].client
 	a, compared := g.agreementOf(s, original)
 	<-compared

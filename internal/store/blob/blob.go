@@ -105,7 +105,7 @@ func (p prefixed) Put(ctx context.Context, name string, data []byte) error {
 	if p.guarding != nil {
 		p.guarding.compareAll(ctx, p.store)
 	}
-	if g := p.guarding; g != nil && (strings.HasPrefix(name, g.under) || guardsFirst(ctx)) {
+	if g := p.guarding; g != nil && (strings.HasPrefix(name, g.under) || guardsFirst(ctx) || guardsAfter(ctx)) {
 		return g.put(ctx, p.store, p.prefix+name, data)
 	}
 	return p.store.Put(ctx, p.prefix+name, data)
@@ -116,6 +116,9 @@ func (p prefixed) Get(ctx context.Context, name string, off, n int64) ([]byte, e
 }
 
 func (p prefixed) List(ctx context.Context, prefix string, fn func(Info) error) error {
+	if p.guarding != nil && guardsFirst(ctx) { // a refusal is the answer only once every endpoint has had its turn
+		ctx = WithCheck(context.WithValue(ctx, guardKey{}, p.guarding), func([]byte) bool { return true })
+	}
 	return p.store.List(ctx, p.prefix+prefix, func(info Info) error {
 		info.Name = strings.TrimPrefix(info.Name, p.prefix)
 		return fn(info)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -12,6 +13,9 @@ import (
 type endpoint struct {
 	client *minio.Core
 	queue  queue
+	// slow says that its last answer in a cross-check was late, and checks counts those that are under way.
+	slow   atomic.Bool
+	checks atomic.Int32
 	// These are guarded by endpoints.mu.
 	resting  time.Time // until when; zero for an endpoint in good standing
 	answered time.Time

@@ -29,42 +29,54 @@ const guardRest = 200 * time.Millisecond
 type guarding struct {
 	// under starts the names that are guarded, and prefix all of the cluster's.
 	under, prefix string
-	guard         Guard
+	// guard passes any copy of the store that has the latest mark, and isCurrent only one that has the latest save too.
+	guard, isCurrent Guard
 	// passed has when each endpoint last did.
 	passed sync.Map
 	// agreements has each endpoint's.
 	agreements sync.Map
 }
 
-// Guarded is Prefixed, but asks guard about each Put under that prefix.
-func Guarded(s Store, clusterID, under string, guard Guard) Store {
+// Guarded is Prefixed, but asks isCurrent about each Put under that prefix. An endpoint that fails hasMark has no say about others' writes.
+func Guarded(s Store, clusterID, under string, hasMark, isCurrent Guard) Store {
 	prefix := clusterID + "/"
-	return prefixed{store: s, prefix: prefix, guarding: &guarding{under: under, prefix: prefix, guard: guard}}
+	return prefixed{store: s, prefix: prefix, guarding: &guarding{under: under, prefix: prefix, guard: hasMark, isCurrent: isCurrent}}
 }
 
 type (
 	guardKey      struct{}
 	guardFirstKey struct{}
+	guardAfterKey struct{}
 )
 
-// GuardFirst has an endpoint pass the store's guard before it is given a write, of any name. It is for what the guard looks for.
+// GuardFirst has an endpoint pass the store's guard before it is given a write of any name, or is asked for a listing.
 func GuardFirst(ctx context.Context) context.Context {
 	return context.WithValue(ctx, guardFirstKey{}, true)
 }
 
 func guardsFirst(ctx context.Context) bool { return ctx.Value(guardFirstKey{}) != nil }
 
+// GuardAfter has a write of any name guarded as a pack's is. It is for an object that the guard will look for from then on.
+func GuardAfter(ctx context.Context) context.Context {
+	return context.WithValue(ctx, guardAfterKey{}, true)
+}
+
+func guardsAfter(ctx context.Context) bool { return ctx.Value(guardAfterKey{}) != nil }
+
 func (g *guarding) put(ctx context.Context, store Store, name string, data []byte) error {
 	if _, ok := store.(*s3Store); ok {
+		if guardsAfter(ctx) { // no endpoint has been asked for this object yet
+			defer g.passed.Clear()
+		}
 		return store.Put(context.WithValue(ctx, guardKey{}, g), name, data)
 	}
 	if err := store.Put(ctx, name, data); err != nil || guardsFirst(ctx) { // a directory has no other endpoint
 		return err
 	}
-	return g.guard(ctx, wholeView{prefixed{store: store, prefix: g.prefix}})
+	return g.isCurrent(ctx, wholeView{prefixed{store: store, prefix: g.prefix}})
 }
 
-// passGuard is part of a try of a Put at c.
+// passGuard is part of a try at c.
 func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
 	g, ok := ctx.Value(guardKey{}).(*guarding)
 	if !ok {
@@ -73,7 +85,7 @@ func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
 	if at, ok := g.passed.Load(c); ok && time.Since(at.(time.Time)) < guardRest {
 		return nil
 	}
-	err := g.guard(ctx, endpointView{s, c, g.prefix})
+	err := g.isCurrent(ctx, endpointView{s, c, g.prefix})
 	if err == nil {
 		err = g.checkAgreement(ctx, s, c)
 	}

@@ -36,15 +36,20 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 				if err := s.passGuard(ctx, c); err != nil {
 					return struct{}{}, err
 				}
-				return struct{}{}, s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
 			}
 			err := s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
-			if err == nil {
-				err = s.passGuard(ctx, c)
-			} else if ctx.Err() == nil {
-				failed.Store(true)
+			if err != nil {
+				if ctx.Err() == nil {
+					failed.Store(true)
+				}
+				return struct{}{}, err
 			}
-			return struct{}{}, err
+			if !guardsFirst(ctx) {
+				if err := s.passGuard(ctx, c); err != nil {
+					return struct{}{}, err
+				}
+			}
+			return struct{}{}, s.crossCheck(ctx, c, name)
 		})
 		return err
 	}

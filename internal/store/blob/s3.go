@@ -282,6 +282,9 @@ func (s *s3Store) List(ctx context.Context, prefix string, fn func(Info) error) 
 	for after := ""; ; {
 		opts := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, StartAfter: after, MaxKeys: listPage}
 		page, err := call(ctx, s.endpoints, s.other, 1<<20, func(ctx context.Context, c *minio.Core) ([]Info, error) {
+			if err := s.passGuard(ctx, c); err != nil {
+				return nil, err
+			}
 			var page []Info
 			for o := range c.ListObjectsIter(ctx, s.bucket, opts) {
 				if o.Err != nil {
