@@ -14,16 +14,33 @@
 An endpoint takes no pack or mark while another, which can read the cluster's mark, has said that it lacks that object. A silent endpoint keeps its last word, so the replica is not used in the original's outage either.
 A replica that is behind lacks the original's object too, so both are refused until it has caught up. If it stopped first, that lasted for good (ED-2). Its word now lapses once the cluster has put a new mark without it, unless the other has been seen to get its writes. `TestAReplicaThatStopsWhileBehindHoldsNoWriteUpForGood` shows that.
 It costs a role one write for each endpoint and one read for each pair, once. Beside a silent endpoint its first save waits up to a second, and the rest is repeated every 5 s while it writes.
-Looking for each pack at the other endpoints would also cover an endpoint that changes, but would make every save wait for the slowest, and would forget all in an outage.
 
-**Limits.**
-- OU-15: a replica passes while its original has not answered that role within a second since it started, or if an endpoint comes to lead to one later. Expected to fail: `TestNoSaveIsAcknowledgedAtAnEndpointThatBecomesAReplica`.
-- OU-16: a copy that has the latest mark passes. Expected to fail: `TestAStoreThatRestartsOnARecentCopyIsNoticed`.
-  If it has all that was saved, it answers every request as the original would, so nothing can tell. If it has less, that was lost when the copy was put back, and what is left to gain is a refusal of the saves that follow.
-  Two cures were worked out, and not built. A host could ask for its own last witness; but a janitor marks the copy within 30 s, and only that mark can say that an operator has accepted a copy. A mark after each save only narrows the window to a second, for 86,400 marks a day (OV-3).
-  A whole cure confirms each witness in etcd before its save is answered, which is a second write for every save, and a new protocol.
+**Three forms were left,** and each now has a fix.
+
+| Form | Fix |
+|---|---|
+| OU-15: an endpoint comes to lead to a replica after the comparison | Each pack, mark and save's witness is looked for at one other endpoint (`blob/cross_check.go`). If that lacks it, the write goes elsewhere. The wait is at most 200 ms, and none for an endpoint that was slow last time. A slow one that turns out to lack the object is given it. |
+| OU-15: the original has never answered this host | A janitor lists the hosts' asks only at an endpoint that it would give a mark, so an ask that only the replica has proves nothing. |
+| OU-16: a copy has the latest mark, and lacks later saves | Once a second, a host that has saved publishes the name of that save's witness in etcd (`ledger/store_saved.go`, [model](../../test/model/saved.pml)). The guard looks for that object in place of the mark, and a store without it is the wrong one for every role. Imports now leave a witness too. It needs level 4. |
+
+| Other options | Why not |
+|---|---|
+| A pack counts once two of the URL's first three endpoints return it, as in the review's prototype | It deletes the comparison's 237 lines. But the manual's own URL has two endpoints, which would survive no failure, and two endpoints of one replica would outvote the bucket. |
+| A host looks only for its own last witness, as in that prototype | It passed the marked test. But the host may have left, as after a preemption, and the janitor then marks the copy. |
+| Any witness that is at least as late will do | A resume that waited through the outage puts a later one in the copy. The model catches this. |
+| A host that misses its witness tells the others | A janitor whose mark has waited through the outage is quicker than any host. |
+| The collector reports packs that its listing lacks | That comes a minute or more later, and refuses nothing. `fsck` already does it. |
+
+A wrong guess on paper: the janitor could go on deleting all witnesses but the latest. A host may be about to publish one of those, and the right store would then be refused. It now deletes only those before the published one.
+
+**Cost.** With several endpoints, one small read after each pack. With one, the guard makes the same read as before, of another name, and one more for each round of saves that follows another within 0.2 s.
+A host deletes a second's witnesses of saves in one request, where it made one for each. A host that is saving makes one or two more transactions a second in etcd, and an idle one none.
+
+**Limits** are in [the manual](../../docs/failures.md#what-no-check-can-tell). An endpoint that changes while all others are away answers as an ordinary failover would. A switch with no outage can also come between a pack and its commit, so no look can be late enough.
+A replica that takes a write while the original is slow is found only if the original answers within 10 s; otherwise the original lacks that save's witness, and is refused.
 
 **Test.** `TestNoSaveIsAcknowledgedAtAnEndpointOfAnotherStore`, `TestNoSaveIsAcknowledgedAtALiveReplica`, `TestAJanitorPutsNoMarkAtAnEndpointOfAnotherStore` and `TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore`. Each failed without the fix. The check's own script was not kept, and so was not rerun.
+For the three forms: `TestNoSaveIsAcknowledgedAtAnEndpointThatBecomesAReplica`, `TestAHostThatReachesOnlyAReplicaSavesNothing`, `TestAStoreThatRestartsOnARecentCopyIsNoticed` and `TestARecentCopyIsNoticedByThoseWhoHaveNotSavedInIt`, which all failed before.
 
 **CI-52, which the comparison caused.** In CI of 23483869, `TestSchedule` and `TestMainJobUnderTheSchedule` found 38 and 190 bytes left in the bucket: the objects of comparisons that a fault had cut short, which nothing deleted.
 They are now empty and under `comparisons/`, and a janitor deletes them after ten minutes (`TestWhatAComparisonOfEndpointsHasLeftIsSwept`, never seen to fail). Those two tests are unchanged, and count only bytes.

@@ -45,6 +45,7 @@ run_bugs() {
 	plant "roots are read at several revisions" ledger/shards.go 's/r.shards(ctx, roots.Rev)/r.shards(ctx, 0)/'
 	plant "a shard that has changed is not read again" ledger/shards.go 's/s != nil && s.stamp.Rev == p.Rev && slices.Equal(s.stamp.Value, p.Value)/s != nil/'
 	plant "running packs are no root" ledger/roots.go 's/:= r.packs(),/:= RootOf(r).Packs,/'
+	plant "a cold start locks nothing" ledger/cold_start.go '/lock.put(coldStartKey/d'
 	plant "no fencing wait" ledger/suspects.go 's/return term + term\/3/return 0/'
 	plant "a takeover does not revoke" ledger/terms.go 's/return s.Role == Host }/return false }/'
 	plant "a host ignores a revocation" ledger/terms.go 's/ || found.has(revocationName):/:/'
