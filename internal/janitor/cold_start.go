@@ -59,8 +59,12 @@ func (j *Janitor) judgeStart(ctx context.Context) error {
 	if j.start.objected.Load() {
 		return errOriginalRuns
 	}
-	j.start.judged.Store(err == nil)
-	return err
+	if err != nil {
+		return err
+	}
+	j.storeUnchecked.Store(false) // so that it vouches for a janitor that starts next
+	j.start.judged.Store(true)
+	return nil
 }
 
 // checkNoColdStart comes before a collection, a compaction or a purge.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -54,22 +55,22 @@ func (l *Ledger) JudgeStart(ctx context.Context, store blob.Store, self Incarnat
 	case objection != nil && !errors.Is(objection, ErrOriginalRuns):
 		return objection
 	}
+	slog.Warn("no host or janitor was still running, so nothing is collected until `forkyard fsck --take-over`")
 	lock := new(change)
 	lock.put(coldStartKey, nil)
 	_, err = l.apply(ctx, lock)
 	return errors.Join(err, objection)
 }
 
-// awaitRenewals refreshes m until it is Vouched, or every member but self has renewed. It reports whether it gave up on any.
+// awaitRenewals refreshes m until it is Vouched, or each member but self has had time for two renewals. It reports whether any has made none.
 func (m *Members) awaitRenewals(ctx context.Context, self IncarnationID) (silent bool, err error) {
-	isSilent := func(s Status) bool { return s.ID != self && !s.RenewsHere }
 	for began := time.Now(); ; {
 		if err := m.Refresh(ctx); err != nil {
 			return false, err
 		}
-		silent = slices.ContainsFunc(m.List(), isSilent)
-		if m.Vouched() || !silent || time.Since(began) > 5*RenewInterval/2 {
-			return silent, nil
+		others := slices.DeleteFunc(slices.Clone(m.List()), func(s Status) bool { return s.ID == self })
+		if m.Vouched() || len(others) == 0 || time.Since(began) > 5*RenewInterval/2 {
+			return slices.ContainsFunc(others, func(s Status) bool { return !s.RenewsHere }), nil
 		}
 		if err := sleep(ctx, RenewInterval/10); err != nil {
 			return false, err

@@ -58,6 +58,7 @@ func TestARestoreOfEtcdAndAnOlderStoreEnds(t *testing.T) {
 	later := s.withState("only in etcd's")
 	check(t, later.Pause(ctx))
 	check(t, later.Resume(ctx))
+	must(s.run("fsck", "--quick", "--take-over"))(t) // as every host and janitor was stopped for the copy
 	must(s.run("gc"))(t)
 	s.shutDown()
 
