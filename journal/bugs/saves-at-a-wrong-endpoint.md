@@ -31,6 +31,9 @@ It costs a role one write for each endpoint and one read for each pair, once. Be
 | A host that misses its witness tells the others | A janitor whose mark has waited through the outage is quicker than any host. |
 | The collector reports packs that its listing lacks | That comes a minute or more later, and refuses nothing. `fsck` already does it. |
 
+On overloaded cores, the test of a waiting pause failed once: the copy took a pack, and the original was back in time to answer the guard. So a write is now read back if it began
+before the endpoint's first success after a failure or a refusal. `TestAWriteThatOnlyACopyHasTakenDuringAnOutageDoesNotCount` forces that order, and failed before.
+
 A wrong guess on paper: the janitor could go on deleting all witnesses but the latest. A host may be about to publish one of those, and the right store would then be refused. It now deletes only those before the published one.
 
 **Cost.** With several endpoints, one small read after each pack. With one, the guard makes the same read as before, of another name, and one more for each round of saves that follows another within 0.2 s.

@@ -46,6 +46,27 @@ func TestAPackIsNotReadBackFromAStoreWithOneEndpoint(t *testing.T) {
 	check(t, store.Put(t.Context(), "packs/a", nil))
 }
 
+// The store comes back on a copy, which takes a write. The original is back before the guard's read arrives.
+func TestAWriteThatOnlyACopyHasTakenDuringAnOutageDoesNotCount(t *testing.T) {
+	original, copied := ownStore(t, new(atomic.Bool)), ownStore(t, new(atomic.Bool))
+	var writes atomic.Int64
+	store := guardedByMark(openHosts(t, proxyTo(t, func(r *http.Request) string {
+		if r.Method != http.MethodPut {
+			return original
+		}
+		switch writes.Add(1) {
+		case 1:
+			panic(http.ErrAbortHandler)
+		case 2:
+			return copied
+		}
+		return original
+	})))
+	check(t, store.Put(t.Context(), "packs/a", []byte("x")))
+	_, err := openHosts(t, original).Get(t.Context(), "cluster/packs/a", 0, 1)
+	check(t, err)
+}
+
 // OU-15. The original answers no request for a pack until a write to the replica has counted, so that write cannot have waited for it.
 func TestAnOriginalThatIsSlowIsGivenWhatItsReplicaHasTaken(t *testing.T) {
 	original, replica := ownStore(t, new(atomic.Bool)), ownStore(t, new(atomic.Bool))

@@ -33,6 +33,8 @@ type guarding struct {
 	guard, isCurrent Guard
 	// passed has when each endpoint last did.
 	passed sync.Map
+	// recovered has when each endpoint first passed after it last failed or was refused. That is zero until it has.
+	recovered sync.Map
 	// agreements has each endpoint's.
 	agreements sync.Map
 }
@@ -74,6 +76,36 @@ func (g *guarding) put(ctx context.Context, store Store, name string, data []byt
 		return err
 	}
 	return g.isCurrent(ctx, wholeView{prefixed{store: store, prefix: g.prefix}})
+}
+
+// writeGuarded is one try of a Put at c, which write makes.
+func (s *s3Store) writeGuarded(ctx context.Context, c *minio.Core, name string, write func() error) error {
+	g, ok := ctx.Value(guardKey{}).(*guarding)
+	if !ok {
+		return write()
+	}
+	first, second := write, func() error { return s.passGuard(ctx, c) }
+	if guardsFirst(ctx) {
+		first, second = second, first
+	}
+	began := time.Now()
+	err := first()
+	if err == nil {
+		err = second()
+	}
+	if err != nil {
+		if ctx.Err() == nil && !isThrottled(err) {
+			g.recovered.Store(c, time.Time{})
+			g.passed.Delete(c)
+		}
+		return err
+	}
+	// Around an outage, one store may have taken the write and another have answered the guard.
+	g.recovered.CompareAndSwap(c, time.Time{}, time.Now())
+	if at, ok := g.recovered.Load(c); ok && began.Before(at.(time.Time)) && !(endpointView{s, c, ""}).Has(ctx, name) {
+		return errors.New("the write was acknowledged during an outage, and could not be read back")
+	}
+	return s.crossCheck(ctx, c, name)
 }
 
 // passGuard is part of a try at c.

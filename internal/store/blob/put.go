@@ -32,24 +32,13 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	var failed atomic.Bool
 	put := func(withChecksum bool) error {
 		_, err := callKnocking(ctx, s.endpoints, s.other, int64(len(data)), s.knock(name), func(ctx context.Context, c *minio.Core) (struct{}, error) {
-			if guardsFirst(ctx) {
-				if err := s.passGuard(ctx, c); err != nil {
-					return struct{}{}, err
-				}
-			}
-			err := s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
-			if err != nil {
-				if ctx.Err() == nil {
+			return struct{}{}, s.writeGuarded(ctx, c, name, func() error {
+				err := s.tryPut(ctx, c, name, lent, sum[:], withChecksum)
+				if err != nil && ctx.Err() == nil {
 					failed.Store(true)
 				}
-				return struct{}{}, err
-			}
-			if !guardsFirst(ctx) {
-				if err := s.passGuard(ctx, c); err != nil {
-					return struct{}{}, err
-				}
-			}
-			return struct{}{}, s.crossCheck(ctx, c, name)
+				return err
+			})
 		})
 		return err
 	}
