@@ -17,6 +17,9 @@ func TestSmokePassesAndLeavesNothing(t *testing.T) {
 	if !got.OK || got.Counts[report.Correct] <= 32 || len(got.Groups) != 2 || got.Times[report.Preempted] == nil {
 		t.Fatal(got)
 	}
+	if got.Counts[report.Grades] < got.Counts[report.Correct] || got.Counts[report.GradesWithinBound] > got.Counts[report.Grades] {
+		t.Errorf("the grades are miscounted: %v", got.Counts)
+	}
 	status, err := cluster.Status(t.Context(), false)
 	if err != nil || status.Sandboxes+status.Snapshots > 0 {
 		t.Fatal(status, err)

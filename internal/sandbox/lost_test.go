@@ -162,7 +162,7 @@ var lostTimeTests = map[string]func(*testing.T, *yard){
 		}
 	},
 	"ABoundRaisesTheWeightForAsLongAsItsCommandRuns": func(t *testing.T, y *yard) {
-		b := y.create(t, nil)
+		b := y.create(t, &api.Spec{Limits: &api.Limits{CpuWeight: 200}}) // a raised weight stops at the kernel's highest
 		b.begin("first", ampleBound)
 		b.begin("second", ampleBound)
 		b.awaitWeight("10000")
@@ -177,7 +177,7 @@ var lostTimeTests = map[string]func(*testing.T, *yard){
 		b = b.move(y)
 		b.awaitWeight("10000")
 		b.finish("second")
-		b.awaitWeight("100")
+		b.awaitWeight("200")
 	},
 	"ABoundLiftsALongJobButNoForkBomb": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)

@@ -4,7 +4,7 @@ import time
 
 import pytest
 import test_services
-from bugs.rig import expect, verdict
+from bugs.rig import expect, open_without_max_lost, verdict
 from test_services import ASK, OLD
 
 pytestmark = pytest.mark.known
@@ -12,11 +12,16 @@ cluster, yard, model = test_services.cluster, test_services.yard, test_services.
 
 
 @pytest.mark.parametrize(
-    "then", ["", pytest.param("|| exit 1", marks=pytest.mark.bug("SD-13", r"after a pause: .*\[exit 1\]"))]
+    ("then", "max_lost"),
+    [
+        ("", None),
+        pytest.param("|| exit 1", None, marks=pytest.mark.bug("SD-13", r"after a pause: .*\[exit 1\]")),
+        ("|| exit 1", 1),
+    ],
 )
-def test_a_second_try_does_not_use_up_a_later_limit(yard, model, then):
+def test_a_second_try_does_not_use_up_a_later_limit(yard, model, then, max_lost):
     box = yard.create(services={"model": OLD})
-    command = box.start(f"timeout 11 sh -c '{ASK}; sleep 5' {then}")
+    command = box.start(f"timeout 11 sh -c '{ASK}; sleep 5' {then}", max_lost=max_lost)
     model.next()
     time.sleep(4)
     box.pause()
@@ -27,8 +32,8 @@ def test_a_second_try_does_not_use_up_a_later_limit(yard, model, then):
     expect("after a pause", verdict(command.wait), "8000 answer", "excused")
 
 
-@pytest.mark.bug("RE-7", "after a pause")
-def test_a_wall_clock_wait_of_a_process_with_a_request_open_is_not_scored(yard, model):
+@open_without_max_lost("RE-7", "after a pause")
+def test_a_wall_clock_wait_of_a_process_with_a_request_open_is_not_scored(yard, model, max_lost):
     """RE-7."""
     program = """
 import ctypes, os, socket, struct, time
@@ -41,7 +46,7 @@ b"".join(iter(lambda: request.recv(99), b""))
 os.read(fd, 8)
 """
     box = yard.create(services={"model": OLD})
-    command = box.start(["python3", "-c", program])
+    command = box.start(["python3", "-c", program], max_lost=max_lost)
     model.next()
     box.pause()
     time.sleep(2)

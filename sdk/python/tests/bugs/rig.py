@@ -16,6 +16,7 @@ from concurrent import futures
 from pathlib import Path
 from unittest import mock
 
+import pytest
 from prepared import prepared
 
 import forkyard
@@ -40,6 +41,11 @@ def expect(when, got, *right):
     """Fails with "WHEN: GOT", which is what the marks match."""
     if got not in right:
         raise AssertionError(f"{when}: {got}")
+
+
+def open_without_max_lost(bug, failure):
+    """Runs a test twice: without a bound on lost time, where the bug is expected to show, and with one of a second."""
+    return pytest.mark.parametrize("max_lost", [pytest.param(None, marks=pytest.mark.bug(bug, failure)), 1])
 
 
 def until(condition, what, seconds=60, every=0.005):
@@ -301,9 +307,9 @@ def traced_child():
 """
 
 
-def begin(box, program):
+def begin(box, program, **options):
     """Starts a Python program, and returns its command's id once it is midway."""
-    command = box.start(["python3", "-c", PYTHON + program])
+    command = box.start(["python3", "-c", PYTHON + program], **options)
     wait = f"until [ -e /ready ]; do kill -0 {command.pid} || exit 1; sleep 0.02; done"
     if box.exec(wait, timeout=120).exit_code:
         raise Inconclusive(f"the program ended early: {command.wait().stderr}")

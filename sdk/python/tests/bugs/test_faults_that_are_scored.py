@@ -15,6 +15,7 @@ from .rig import (
     control,
     expect,
     finish,
+    open_without_max_lost,
     outcome,
     repeating,
     stopped,
@@ -205,8 +206,8 @@ print("passed" if lock.acquire(timeout=8) else "timed out")"""
     expect("across a pause of 10 s", finish(box, command), "passed", "excused")
 
 
-@pytest.mark.bug("KN-13", "across a pause of 10 s: timed out")
-def test_a_timeout_that_polls_the_wall_clock_is_not_scored_across_a_pause(cluster):
+@open_without_max_lost("KN-13", "across a pause of 10 s: timed out")
+def test_a_timeout_that_polls_the_wall_clock_is_not_scored_across_a_pause(cluster, max_lost):
     program = """
 done, deadline = threading.Event(), time.time() + 8
 threading.Timer(3, done.set).start()
@@ -217,7 +218,7 @@ print("passed" if done.is_set() else "timed out")"""
     box = yard.create("base")
     control(finish(box, begin(box, program)), "passed")
     box = yard.create("base")
-    command = begin(box, program)
+    command = begin(box, program, max_lost=max_lost)
     box.pause(hold=True)
     time.sleep(10)
     box.resume()

@@ -8,7 +8,7 @@ import pytest
 from forkyard import CommandTimeout
 
 from .bad_store import Endpoint, url
-from .rig import control, expect, verdict
+from .rig import control, expect, open_without_max_lost, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
@@ -40,17 +40,18 @@ def test_cold_reads_of_a_healthy_store_use_up_no_deadline(cluster):
     assert result.stalled_by["store"] > 1
 
 
-@pytest.mark.bug("CHK-21", "on a cold host: .exit 124")
-def test_cold_reads_of_a_healthy_store_use_up_no_timer_of_the_program(cluster):
+@open_without_max_lost("CHK-21", "on a cold host: .exit 124")
+def test_cold_reads_of_a_healthy_store_use_up_no_timer_of_the_program(cluster, max_lost):
     box = far_from_its_files(cluster, warm="timeout 100 cat /dev/null")
-    expect("on a cold host", verdict(box.exec, "timeout 3 cat /*.data >/dev/null"), "", "excused")
+    got = verdict(box.exec, "timeout 3 cat /*.data >/dev/null", max_lost=max_lost)
+    expect("on a cold host", got, "", "excused")
 
 
-@pytest.mark.bug("CHK-22", "beside a reader: slept")
-def test_a_cold_reader_puts_off_no_deadline_of_a_sleeper(cluster):
+@open_without_max_lost("CHK-22", "beside a reader: slept")
+def test_a_cold_reader_puts_off_no_deadline_of_a_sleeper(cluster, max_lost):
     box = far_from_its_files(cluster, warm="cat /dev/null; sleep 0")
-    got = verdict(box.exec, "cat /*.data >/dev/null & sleep 4; echo slept", timeout=2)
-    expect("beside a reader", got, "CommandTimeout")
+    got = verdict(box.exec, "cat /*.data >/dev/null & sleep 4; echo slept", timeout=2, max_lost=max_lost)
+    expect("beside a reader", got, "excused" if max_lost else "CommandTimeout")
 
 
 def test_only_a_wait_for_the_cores_that_it_is_owed_stops_a_deadline(cluster):
