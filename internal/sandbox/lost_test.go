@@ -3,6 +3,8 @@ package sandbox
 import (
 	"math"
 	"net"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -44,12 +46,12 @@ func (b box) lose(d time.Duration) {
 
 func (b box) nextStalled() *api.Stalled { return b.must(&api.ExecRequest{Script: "true"}).exit.Stalled }
 
-func (b box) awaitWeight(want string) {
+func (b box) awaitWeight(want int) {
 	b.t.Helper()
-	shares := map[string]string{"1024": "100", "102400": "10000", "20": "2", "2048": "200"} // as cgroup v1 counts
-	eventually(b.t, "its weight is "+want, func() bool {
+	weight, shares := strconv.Itoa(want), strconv.Itoa(want*1024/100) // in cgroup v2 and v1
+	eventually(b.t, "its weight is "+weight, func() bool {
 		got := cpuSetting(b, "cpu.weight", "cpu.shares")
-		return !givesWay(b) && (got == want || shares[got] == want)
+		return !givesWay(b) && (got == weight || got == shares)
 	})
 }
 
@@ -165,30 +167,31 @@ var lostTimeTests = map[string]func(*testing.T, *yard){
 		b := y.create(t, &api.Spec{Limits: &api.Limits{CpuWeight: 200}}) // a raised weight stops at the kernel's highest
 		b.begin("first", ampleBound)
 		b.begin("second", ampleBound)
-		b.awaitWeight("10000")
+		b.awaitWeight(10000)
 		b.finish("first")
 		child := y.start(t, b.snapshot(), Options{Child: true, Spec: &api.Spec{Limits: &api.Limits{CpuWeight: 2}}})
-		child.awaitWeight("200")
+		child.awaitWeight(200)
 		child.finish("second")
-		child.awaitWeight("2")
+		child.awaitWeight(2)
 		check(t, b.Park(t.Context()))
 		check(t, b.Wake(t.Context()))
-		b.awaitWeight("10000")
+		b.awaitWeight(10000)
 		b = b.move(y)
-		b.awaitWeight("10000")
+		b.awaitWeight(10000)
 		b.finish("second")
-		b.awaitWeight("200")
+		b.awaitWeight(200)
 	},
 	"ABoundLiftsALongJobButNoForkBomb": func(t *testing.T, y *yard) {
 		b := y.create(t, nil)
+		forLongJobs := min(500*runtime.NumCPU(), 10000)
 		b.Resources.SetPriority(jail.Background)
 		eventually(t, "it gives way", func() bool { return givesWay(b) })
 		b.begin("k", ampleBound)
-		b.awaitWeight("10000")
+		b.awaitWeight(forLongJobs)
 		b.Resources.SetPriority(jail.Throttled)
 		eventually(t, "it is throttled", func() bool { return givesWay(b) })
 		b.Resources.SetPriority(jail.Background)
-		b.awaitWeight("10000")
+		b.awaitWeight(forLongJobs)
 		b.finish("k")
 		eventually(t, "it gives way again", func() bool { return givesWay(b) })
 	},

@@ -27,9 +27,9 @@ type freezer struct {
 	applied  Priority
 	spared   int
 	weight   uint64
-	// raise is what RaiseWeight has asked for, and raised what has been applied.
-	raise  atomic.Bool
-	raised bool
+	// raise is what RaiseWeight has asked for, and appliedFactor what weightFactor was when it was last applied.
+	raise         atomic.Bool
+	appliedFactor uint64
 }
 
 // Freeze freezes the jail's processes, or lets them go. Calls on the jail still work.

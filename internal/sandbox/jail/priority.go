@@ -3,6 +3,7 @@ package jail
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
@@ -26,8 +27,10 @@ const (
 
 const throttledCores = 0.02
 
-// raisedWeight multiplies a jail's weight during RaiseWeight. It takes the usual weight to the highest that cgroup v2 has.
-const raisedWeight = 100
+// RaiseWeight multiplies a jail's weight by raisedWeight, which takes the usual one to the highest that the kernel has.
+// For a long job the factor is at most raisedWeightPerCore times the host's cores. The kernel spreads a weight over the cores
+// in use, so a long job that spins on all of them still leaves a neighbour a sixth of one. See journal/max-lost.md.
+const raisedWeight, raisedWeightPerCore = 100, 5
 
 // QuotasAreSafe reports whether Throttled has its quota. Before Linux 6.18 a thread that has used up
 // a quota stops with whatever locks it holds. Nothing but the version shows that.
@@ -52,6 +55,17 @@ func (j *Jail) RaiseWeight(on bool) {
 // Priority returns what SetPriority has asked for.
 func (j *Jail) Priority() Priority { return Priority(j.freezer.priority.Load()) }
 
+// weightFactor returns zero unless the jail's weight is to be raised.
+func (j *Jail) weightFactor() uint64 {
+	switch priority := j.Priority(); {
+	case !j.freezer.raise.Load() || priority == Throttled:
+		return 0
+	case priority == Background:
+		return uint64(min(raisedWeightPerCore*runtime.NumCPU(), raisedWeight))
+	}
+	return raisedWeight
+}
+
 // After a failure the next change tries again.
 func (j *Jail) applyPriorityLocked() {
 	s := &j.freezer
@@ -59,19 +73,19 @@ func (j *Jail) applyPriorityLocked() {
 	if s.spared > 0 || s.frozen { // restarting calls at a thaw needs its threads to run at once
 		priority = Normal
 	}
-	raised := s.raise.Load() && priority != Throttled
-	weight := cmp.Or(s.weight, 100)
-	if raised {
-		priority, weight = Normal, weight*raisedWeight
+	factor := j.weightFactor()
+	if factor != 0 {
+		priority = Normal
 	}
-	if priority == s.applied && raised == s.raised {
+	if priority == s.applied && factor == s.appliedFactor {
 		return
 	}
 	var cores float64
 	if priority == Throttled && QuotasAreSafe() {
 		cores = throttledCores
 	}
-	s.applied, s.raised = priority, raised
+	s.applied, s.appliedFactor = priority, factor
+	weight := cmp.Or(s.weight, 100) * cmp.Or(factor, 1)
 	if errors.Join(j.group.SetCPUIdle(priority != Normal, weight), j.factory.quotas.set(j.group, cores)) != nil {
 		s.applied = unsettled
 	}
