@@ -22,6 +22,9 @@ const (
 	GradingMaxLostShare = 0.1
 )
 
+// HasBound reports whether the request puts a bound on the time that its command may lose.
+func (r *ExecRequest) HasBound() bool { return r.MaxLostUs != nil || r.MaxLostShare != nil }
+
 // MaxLost returns the bound that an ExecRequest's two fields put on a command that has run for runUs. Times are in microseconds.
 func MaxLost(maxLostUs int64, share float64, runUs int64) int64 {
 	return max(maxLostUs, int64(share*float64(runUs)))

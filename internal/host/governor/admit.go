@@ -142,10 +142,10 @@ func (g *Governor) WhyWaiting(s *sandbox.Sandbox) string {
 	return ""
 }
 
-// AdmitCommand waits for a command's turn. Call done when the command has ended.
-func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox) (done func(), err error) {
+// AdmitCommand waits for a command's turn. bounded says that it has a max_lost. Call done when the command has ended.
+func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, bounded bool) (done func(), err error) {
 	m := g.member(s)
-	request := policy.Request{Kind: policy.Command, Sandbox: m.id}
+	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Bounded: bounded}
 	if m.commanded.Swap(true) {
 		request.Gap = max(time.Since(s.IdleSince()), 1)
 	} else if !m.waitingSince.IsZero() {

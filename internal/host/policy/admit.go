@@ -35,6 +35,8 @@ type Request struct {
 	Sandbox ID
 	// Gap is how long a Command's sandbox has been idle, or zero if this is its first.
 	Gap time.Duration
+	// Bounded says that a Command has a bound on the time that it may lose.
+	Bounded bool
 	// Bytes is the private memory that a Wake's sandbox had when it was parked.
 	Bytes uint64
 	// Count is how many sandboxes the other kinds bring.
@@ -212,7 +214,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 		}
 		var why Reason
 		switch {
-		case r.Kind == Command && !p.slotIsFree():
+		case r.Kind == Command && !p.slotIsFree(r):
 			why = CoresBusy
 		case r.Kind == Command || r.Kind == Wake:
 			why = p.judgeTurn(now, r, turns)

@@ -74,6 +74,8 @@ type Settings struct {
 	SlotsPerCore float64
 	// A command is long-running after SlotTime, or later if many are. Until it is measured it fills a slot, for SlotIdle at most.
 	SlotTime, SlotIdle time.Duration
+	// A command with a bound on lost time keeps others like it waiting for BoundedTime at most, as it may never end.
+	BoundedTime time.Duration
 	// Starting a sandbox on a busy host is taken to cost a core StartTime. A fork may overrun its caller's time by StartSlack.
 	StartTime, StartSlack time.Duration
 	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
@@ -125,6 +127,7 @@ func Defaults() Settings {
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,
 		SlotsPerCore: 1.5,
+		BoundedTime:  2 * time.Minute,
 		StartTime:    100 * time.Millisecond,
 		StartSlack:   500 * time.Millisecond,
 		MaxHeadStart: 6 * time.Second,

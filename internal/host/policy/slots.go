@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -11,9 +12,16 @@ import (
 // A command fills a slot only as far as it wants a core. One that sleeps, serves or waits for another fills none.
 // One that computes for long keeps its slot, or long commands would pile up. But it may never end, so a third of the
 // slots are always open to new commands.
+//
+// Commands with a bound on lost time all have a raised CPU weight, so they would take time from each other, and be
+// interrupted. Such a command therefore also waits until the others that have a bound leave it a whole core (journal/max-lost.md).
 
 // A slotUse counts slots, by whether their commands are recent or long-running.
-type slotUse struct{ recent, long float64 }
+type slotUse struct {
+	recent, long float64
+	// bounded is how many cores are wanted by the sandboxes in which a command with a bound runs.
+	bounded float64
+}
 
 // slotHistory is what one sandbox has of the slots.
 type slotHistory struct {
@@ -31,8 +39,11 @@ type slotHistory struct {
 // measured, and may be waiting for the store meanwhile.
 func (p *Policy) slots() float64 { return float64(max(4, p.sample.Cores)) * p.settings.SlotsPerCore }
 
-func (p *Policy) slotIsFree() bool {
+func (p *Policy) slotIsFree(r *request) bool {
 	use, slots := p.queue.slots, p.slots()
+	if r.Bounded && int(math.Round(use.bounded)) >= max(p.sample.Cores, 1) {
+		return false
+	}
 	return use.recent+use.long+1 <= slots || use.recent+1 <= slots/3
 }
 
@@ -66,6 +77,9 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 		} else {
 			kind.recent++
 		}
+		if r.Bounded && now-r.grantedAt < p.settings.BoundedTime {
+			kind.bounded++
+		}
 	}
 	if now < h.detachedUntil {
 		measured.recent += float64(max(h.running-len(h.holders), 0))
@@ -73,7 +87,12 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 	measured.recent = min(measured.recent, h.demand)
 	measured.long = min(measured.long, h.demand-measured.recent)
 
-	use := slotUse{unmeasured.recent + measured.recent, unmeasured.long + measured.long}
+	if measured.bounded > 0 { // the raised weight is the whole sandbox's
+		measured.bounded = h.demand
+	}
+
+	use := slotUse{unmeasured.recent + measured.recent, unmeasured.long + measured.long, unmeasured.bounded + measured.bounded}
+	p.queue.slots.bounded += use.bounded - h.use.bounded
 	p.queue.slots.recent += use.recent - h.use.recent
 	p.queue.slots.long += use.long - h.use.long
 	h.use = use

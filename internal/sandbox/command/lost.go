@@ -115,7 +115,7 @@ func (c *CommandState) applyBound() {
 
 // boundOf returns nil if req has no bound.
 func boundOf(req *api.ExecRequest) *Bound {
-	if req.MaxLostUs == nil && req.MaxLostShare == nil {
+	if !req.HasBound() {
 		return nil
 	}
 	return &Bound{MaxLostUs: req.GetMaxLostUs(), Share: req.GetMaxLostShare()}
