@@ -45,3 +45,47 @@ That is one run; `make quick` and `make test` then passed too. The thinnest marg
 | 267fad7f | Passed in 26 min 25 s, which is over the bar of 25. |
 
 `stock` has grown from 7 minutes to 10.5 on its eight cores, which is most of the difference. Its `doctor` alone takes three. One guest that was started beside a running CI, on no cores of its own, could not even start that cluster.
+
+## A prepared cluster
+CI had grown to 30 minutes, and half of eight submissions failed in it. Each of about 320 clusters imported the base image, which wrote some 240 GB to the one disk, and a disk that
+stalls for a second rightly interrupts commands in every other lane ([one such case](bugs/evicted-code.md)). `test/clustertest/prepared.sh` now imports once for each build.
+
+| One run each | Importing | A copy |
+|---|---|---|
+| Until `up` is ready | 4.4 s | 0.1 s to copy, and 1.1 s to start |
+| Packs written to the store and the host's cache | 324 MB | none: they are hard links |
+
+The prototype copied the keys, etcd and the store. We changed four things, so that a copy is nearer to the cluster that the tests were written for:
+- **Its keys are new.** With shared keys and one cluster id, a gateway that called a dead host's port could be answered by another test's host.
+- **`host0` has the image in its cache.** Otherwise every first command would wait for the store, and tests that take the store away would test something else.
+- **The first gateway's address is deleted.** A cluster lists a stopped gateway for a day, so every copy showed two in `status`, and would have kept sandboxes off a random port.
+- **The first host's lease is deleted from the store,** as several tests count those objects.
+
+| What failed | Cause | Cure |
+|---|---|---|
+| Two tests that start an older build | They were given this build's cluster, whose level that build refuses. | Another binary founds its own. |
+| `TestAFullHostOffloadsWrittenMemory`, in 1 of 5 runs on a copy, and 0 of 4 with an import | Not proved. Offloading begins at 60% of the host's memory, and in a few samples a copy's host held about 550 MiB where the other held 630. | It imports, as before. |
+
+We did not move etcd or the tests' binaries into memory. Tests copy, move and cut the power of etcd's directory, and the gain was not measured. The step that compiles the tests no longer links them, and CI syncs the disk before the first test.
+
+## Scheduling by CPU
+Lanes reserved about 51,000 core-seconds, mostly for tests that wait. Each run now measures every test's time, CPU and peak, and quiet lanes share their cores up to 60% use.
+
+| Choice | Why |
+|---|---|
+| CPU is read from an inherited software clock of perf | `wait4` misses the hosts of a killed `up`. A cgroup for each lane would change what hosts find above them, and on version 2 what they may delegate. |
+| A test whose peak over 5 s passes 60% of its cores keeps them | The mean hides a short overload. |
+| Suites of parallel Go tests keep their lanes and cores | Their tests crowd each other, and [that is part of how strict they are](flaky-tests.md#an-overfull-host-that-is-also-short-of-cores). |
+| A test that the record lacks has cores of its own | It may overload them. |
+
+The first trial ran the suites that share (1,155 tests, in 223 lanes) on six cores, with every test taken for quiet, beside other experiments and at a machine's load of 100 to 275.
+That is far more crowded than CI. It took 27 min 24 s, and the tests used 7,000 s of CPU in 17,900 s. Seven lanes failed:
+
+| Failure | Cause |
+|---|---|
+| Two tests of verifiers that want a timeout scored | A stall excused it, as promised. Tests named `…_is_scored` keep their cores, which the trial had turned off. |
+| `TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore`: an acknowledged pause lacked its pack | Inferred: an earlier copy of the store took the write, and the host checked the store's mark over a second later, when the test had put the real store back. **That window is the system's.** Here the test only got cores of its own. |
+| Three tests, in four lanes, of what builds before 0.2.0 needed | That code had just been deleted, and the tests had yet to follow. |
+| A build of `internal/sandbox` | Another job deleted files from Go's cache. |
+
+The first record comes from that trial, with its peaks raised by 30%, as crowding hides them.
