@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 )
 
@@ -242,6 +243,19 @@ func (r *Rig) Replace() {
 		r.Boot(n)
 	}
 	r.Settle()
+	if !r.founding {
+		r.TakeOver()
+	}
+}
+
+// TakeOver is the operator's step after every host and janitor was stopped at once. What fsck finds is for the test's own checks.
+func (r *Rig) TakeOver() {
+	yard := r.Client()
+	defer yard.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer cancel()
+	_, err := client.Call(ctx, yard, yard.Yard.Fsck, &api.FsckRequest{Quick: true, TakeOver: true})
+	must(err)
 }
 
 // Found makes a new Forkyard cluster, with an empty etcd, and imports the base image.
