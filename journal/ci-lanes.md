@@ -78,7 +78,7 @@ Lanes reserved about 51,000 core-seconds, mostly for tests that wait. Each run n
 | Suites of parallel Go tests keep their lanes and cores | Their tests crowd each other, and [that is part of how strict they are](flaky-tests.md#an-overfull-host-that-is-also-short-of-cores). |
 | A test that the record lacks has cores of its own | It may overload them. |
 
-The first trial ran the suites that share (1,155 tests, in 223 lanes) on six cores, with every test taken for quiet, beside other experiments and at a machine's load of 100 to 275.
+The first trial ran the suites that share (1,155 tests, in 226 lanes) on six cores, with every test taken for quiet, beside other experiments and at a machine's load of 100 to 275.
 That is far more crowded than CI. It took 27 min 24 s, and the tests used 7,000 s of CPU in 17,900 s. Seven lanes failed:
 
 | Failure | Cause |
