@@ -43,6 +43,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Real programs on the running cluster](programs.md)
 - [The same tests in a container and in a sandbox](parity.md)
 - [Start times: a file mounted over `/proc/PID/stat`](start-times.md)
+- [A restored process keeps its resident size](resident-size.md)
 - [Pauses that were refused: half-read listings, and debuggers](refused-pauses.md)
 - [The trial restore](trial-restore.md)
 - [The parts of a sandbox](parts-of-a-sandbox.md)

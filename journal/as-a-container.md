@@ -54,3 +54,17 @@ A terminal's login shell still loses it.
 
 ## Logs of images
 A published image is its snapshot's root, log and all. Writing a second root without it would need a host and an upload for a call that has neither. So a sandbox that starts from an image drops the log. The bytes stay in the store, as the processes' memory does.
+
+## The first process's environment, and the cgroup's counters
+Jobs of cron and sshd read a container's variables from `/proc/1/environ`, and harnesses tell a kill for memory by `memory.events`. Both failed, and that was scored.
+
+Init must stay unreadable, so its `environ` is covered with a file that the daemon answers for. Only root and the sandbox's own user may read it, as the variables can be secrets.
+
+| For six more files of the cgroup | Verdict |
+|---|---|
+| A mount each, as for `memory.current` | Six mounts and six lookups in every start |
+| All of `/sys/fs/cgroup` from the server | One mount fewer, but every runtime's read of its limits would wait for the daemon. Go reads `cpu.max` again and again. |
+| **Links into one served directory** | Chosen: one mount, however many files follow |
+
+The counters are saved, since a program subtracts one reading from another. `memory.peak` is still missing: the kernel's leaves out inherited pages, and a guess would be a wrong answer in place of an error.
+All these files appear only from level 4, because 0.2.0 could not restore a descriptor for one.

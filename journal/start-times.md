@@ -44,3 +44,22 @@ At first we left it at that. Then `make parity` showed that we had made it worse
 whose vDSO has no such instruction or no room, that clock begins again. A capture moves a thread that is inside either stub back to its start, or it would add the same time twice.
 
 `TestCPUTimesCarryOn` reads all three in a tight loop through 30 restores, and failed before. A single thread's time still begins again: it would take a table of threads in the page.
+
+## Start dates
+The ticks were right, but `ps -o lstart` and psutil's `create_time` add them to `btime` of `/proc/stat`, which is the wall clock less `CLOCK_BOOTTIME`. That clock stood still in a pause, so `btime` moved by the pause's length.
+A script that keeps a pid with its start date then took a running server for a stale one.
+
+| Option | Old processes' dates | New processes' dates | Ticks, as Java compares them | `/proc/uptime` |
+|---|---|---|---|---|
+| As it was | wrong | right | kept | stands still |
+| Keep `btime` fixed | right | wrong, by the snapshot's age | kept | stands still |
+| Move old processes' ticks back | right | right | changed | stands still |
+| **Let `CLOCK_BOOTTIME` run, as in a suspension** | right | right | kept | runs |
+
+Only the last was built. A state keeps the date of its boot from level 4 on, and a start sets the clock from that. A slow restore no longer puts that clock back.
+The date is chosen in the middle of a second, or the rounding to ticks would change `btime` in one start of a hundred.
+
+The price is that a program which polls that clock, or `/proc/uptime`, for a timeout now sees a pause, as one that polls the wall clock does. Timers do not: a timerfd's deadline is saved on the monotonic clock, as a POSIX timer's always was.
+A sleep until a time on the boot clock interrupts its command as one on the wall clock does.
+
+Three tests required the boot clock to stand still. They now require that of the monotonic clock, and that the boot clock has counted the wait.

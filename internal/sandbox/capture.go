@@ -205,9 +205,9 @@ func (cs *captures) captureParked(ctx context.Context, sink pack.Sink, leaves bo
 
 func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Capture, error) {
 	s := cs.sandbox
-	var peakDisk uint64
+	var peakDisk, cpu uint64
 	if s.level >= level.Four {
-		peakDisk = s.Disks.measurePeak()
+		peakDisk, cpu = s.Disks.measurePeak(), s.Resources.totalCPUMicros()
 	} else {
 		at.commands.ForgetTotals()
 	}
@@ -225,7 +225,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 
 		LeftImageUnixNs: s.leftImage.UnixNano(), GraftsLeftImage: s.graftsLeftImage, Requests: at.requests, KnownNames: s.saveKnownNames(),
-		PeakDiskBytes: peakDisk,
+		PeakDiskBytes: peakDisk, BootedUnixNs: s.clock.booted, CpuUs: cpu,
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)

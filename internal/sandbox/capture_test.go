@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -332,21 +331,26 @@ print(whole, flush=True)'`})
 		equal(t, b.Usage().Threads, 1)
 	},
 	"ClocksSkipAPause": func(t *testing.T, y *yard) {
-		uptime := func(b box) time.Duration {
-			seconds, err := strconv.ParseFloat(strings.Fields(b.sh("cat /proc/uptime"))[0], 64)
+		read := func(b box) (monotonic, uptime time.Duration) {
+			var seconds [2]float64
+			_, err := fmt.Sscan(b.sh("python3 -Sc 'import time; print(time.monotonic())'; cat /proc/uptime"), &seconds[0], &seconds[1])
 			check(t, err)
-			return time.Duration(seconds * float64(time.Second))
+			return time.Duration(seconds[0] * float64(time.Second)), time.Duration(seconds[1] * float64(time.Second))
 		}
 		const tick, gap = 20 * time.Millisecond, 500 * time.Millisecond
 		b, began := y.create(t, nil), time.Now()
-		first := uptime(b)
+		first, firstUptime := read(b)
 		check(t, b.Park(t.Context()))
 		time.Sleep(gap)
-		second, root := uptime(b), b.snapshot()
+		second, _ := read(b)
+		root := b.snapshot()
 		time.Sleep(gap)
-		third := uptime(y.start(t, root, Options{Child: true}))
+		third, uptime := read(y.start(t, root, Options{Child: true}))
 		if second-first < gap-tick || third < second || third-first > time.Since(began)-gap+tick {
 			t.Fatalf("the clock read %v, then %v after parking, then %v in a child", first, second, third)
+		}
+		if passed := uptime - firstUptime; passed < 2*gap-tick || passed > time.Since(began)+tick {
+			t.Fatalf("the boot clock moved by %v in %v", passed, time.Since(began))
 		}
 	},
 	"StopHoldsCallsUntilContinue": func(t *testing.T, y *yard) {

@@ -39,8 +39,13 @@ print(time.monotonic(), open("/proc/uptime").read().split()[0], info[0])'`
 
 	most := time.Since(began) - slow + 2*process.ClockTick
 	for i, what := range []string{"the monotonic clock", "/proc/uptime", "sysinfo"} {
-		if passed := after[i] - before[i]; passed < 0 || passed > most.Seconds()+1 { // sysinfo has whole seconds
-			t.Errorf("%s moved by %.2f s, and at most %v went by outside the restore's wait", what, passed, most)
+		passed := after[i] - before[i]
+		least := 0.0
+		if i > 0 { // the boot clock runs on, and sysinfo has whole seconds
+			passed, least = passed-slow.Seconds(), -1
+		}
+		if passed < least || passed > most.Seconds()+1 {
+			t.Errorf("%s moved by %.2f s outside the restore's wait, and at most %v went by there", what, passed, most)
 		}
 	}
 	if used < usedBefore-process.ClockTick || used > most {

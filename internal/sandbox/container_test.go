@@ -41,7 +41,7 @@ func TestASandboxIsAContainer(t *testing.T) {
 		b = b.move(y)
 		check(t, b.commands.Input(t.Context(), &api.InputRequest{Command: "k", Data: []byte("\n")}))
 		equal(t, b.attach("k").out(), "0\n1\n2\n1\n")
-		equal(t, b.sh(`for f in fd/3 task/1/fd/3 environ; do ! cat /proc/1/$f 2>/dev/null || echo $f; done; ! touch /proc/1/fd/9 2>/dev/null`), "")
+		equal(t, b.sh(`for f in fd/3 task/1/fd/3 task/1/environ; do ! cat /proc/1/$f 2>/dev/null || echo $f; done; ! touch /proc/1/fd/9 2>/dev/null`), "")
 	})
 	t.Run("HostNameIsAVariable", func(t *testing.T) {
 		show := &api.ExecRequest{Argv: []string{"printenv", "HOSTNAME"}}

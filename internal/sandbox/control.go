@@ -18,6 +18,8 @@ type Resources struct {
 	holding sync.Mutex
 	// cpuMicros is that of earlier runs. Sandbox.mu guards it.
 	cpuMicros uint64
+	// inheritedCPUMicros is that of the state which it started from.
+	inheritedCPUMicros uint64
 }
 
 // Activity says what a sandbox is doing.
@@ -68,6 +70,11 @@ func (rs *Resources) Memory() cgroup.Memory {
 	memory.Total, memory.Private, memory.Kernel = memory.Total+paging, memory.Private+paging, memory.Kernel+paging
 	s.grown.noteMemory(memory.Private)
 	return memory
+}
+
+// totalCPUMicros also counts its time on other hosts, and its ancestors'.
+func (rs *Resources) totalCPUMicros() uint64 {
+	return rs.inheritedCPUMicros + uint64(rs.CPUTime().Microseconds())
 }
 
 // CPUTime returns how much it has used since it came to this host.

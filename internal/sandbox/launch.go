@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -50,7 +51,10 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	shown := jail.Machine{
 		CPUs: int(s.limits.Cpus), MemoryBytes: s.limits.MemoryMb << 20, Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	}
-	gauge := newGauge(shown.MemoryBytes)
+	if s.level >= level.Four {
+		shown.Linked = cgroupLinks
+	}
+	gauge := newGauge(s)
 	j, err := s.rt.jails.Start(ctx, jail.Options{
 		ID: s.id, Shown: shown, Live: l.liveFiles(gauge),
 		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: s.commands.HearExits(),
@@ -118,7 +122,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	if image != nil {
 		options.Reader = s.rt.cfg.Chunks
 		options.OpenMark = lazyfs.Unreported
-		options.StatDir = s.rt.cfg.Files.StatDir()
+		options.StatDir, options.Run = s.rt.cfg.Files.StatDir(), gauge.id
 		if streams, err = l.restore(ctx, r, image, options); err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
-	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -169,8 +168,8 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 	s.watchdog.stuck, s.watchdog.getStuck = context.WithCancel(context.Background())
 	s.hints = hints{sandbox: s}
 	s.jobs = jobs{sandbox: s, agenda: state.Agenda}
-	s.clock.first = jail.Clocks{Monotonic: time.Duration(state.MonotonicNs), Boottime: time.Duration(state.BoottimeNs)}.Sub(jail.HostClocks())
-	s.clock.first.Boottime = s.clock.first.Boottime.Truncate(process.ClockTick) + process.ClockTick // up, so that it never goes back
+	s.clock.start(state, s.level, opts.FromImage)
+	s.Resources.inheritedCPUMicros = state.CpuUs
 	s.grown = ownGrowth{host: &rt.grown}
 	s.reading = reading{sandbox: s, at: time.Now(), status: rt.health.Status()}
 	return s

@@ -54,6 +54,10 @@ type State struct {
 	KnownNames []*KnownName `protobuf:"bytes,150,rep,name=known_names,json=knownNames,proto3" json:"known_names,omitempty"`
 	// As in forkyard.v1.Usage. From level 4.
 	PeakDiskBytes uint64 `protobuf:"varint,200,opt,name=peak_disk_bytes,json=peakDiskBytes,proto3" json:"peak_disk_bytes,omitempty"`
+	// From level 4: when its boot clock was zero, by the wall clock.
+	BootedUnixNs int64 `protobuf:"varint,9,opt,name=booted_unix_ns,json=bootedUnixNs,proto3" json:"booted_unix_ns,omitempty"`
+	// From level 4: the CPU time that it and its ancestors have used.
+	CpuUs         uint64 `protobuf:"varint,10,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +214,20 @@ func (x *State) GetKnownNames() []*KnownName {
 func (x *State) GetPeakDiskBytes() uint64 {
 	if x != nil {
 		return x.PeakDiskBytes
+	}
+	return 0
+}
+
+func (x *State) GetBootedUnixNs() int64 {
+	if x != nil {
+		return x.BootedUnixNs
+	}
+	return 0
+}
+
+func (x *State) GetCpuUs() uint64 {
+	if x != nil {
+		return x.CpuUs
 	}
 	return 0
 }
@@ -466,7 +484,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xd9\x06\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\x96\a\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -487,7 +505,10 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\vunfurnished\x18\xf1\x01 \x01(\bR\vunfurnished\x12=\n" +
 	"\vknown_names\x18\x96\x01 \x03(\v2\x1b.forkyard.sandbox.KnownNameR\n" +
 	"knownNames\x12'\n" +
-	"\x0fpeak_disk_bytes\x18\xc8\x01 \x01(\x04R\rpeakDiskBytes\x1aB\n" +
+	"\x0fpeak_disk_bytes\x18\xc8\x01 \x01(\x04R\rpeakDiskBytes\x12$\n" +
+	"\x0ebooted_unix_ns\x18\t \x01(\x03R\fbootedUnixNs\x12\x15\n" +
+	"\x06cpu_us\x18\n" +
+	" \x01(\x04R\x05cpuUs\x1aB\n" +
 	"\x14GraftsLeftImageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"9\n" +

@@ -3,14 +3,17 @@ package sandbox
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
@@ -19,21 +22,28 @@ import (
 
 // Programs are shown the memory and the load of their own sandbox. See journal/as-a-container.md.
 
-// usageFiles are mounted in each jail. A procstat.Usage's Kind is a place in this list.
-var usageFiles = []struct {
-	path string
-	text func(*gauge) string
-}{
-	{"proc/meminfo", (*gauge).meminfo},
-	{"proc/loadavg", (*gauge).loadavg},
-	{jail.MemoryCurrent, func(g *gauge) string { return fmt.Sprintln(g.memory()) }},
+// usageTexts has the text of each kind of file that needs to know nothing of its reader.
+var usageTexts = map[procstat.Kind]func(*gauge) string{
+	procstat.Meminfo:           (*gauge).meminfo,
+	procstat.Loadavg:           (*gauge).loadavg,
+	procstat.MemoryCurrent:     func(g *gauge) string { return fmt.Sprintln(g.memory()) },
+	procstat.MemoryEvents:      (*gauge).memoryEvents,
+	procstat.LocalMemoryEvents: (*gauge).memoryEvents,
+	procstat.MemoryStat:        (*gauge).memoryStat,
+	procstat.CPUStat:           (*gauge).cpuStat,
+	procstat.PidsCurrent:       func(g *gauge) string { return fmt.Sprintln(g.run.jail.Cgroup().Threads()) },
+	procstat.PidsEvents:        (*gauge).pidsEvents,
 }
 
-// A gauge measures one run for its programs. It is safe for concurrent use, and takes no lock of the sandbox's.
+// cgroupLinks is for jail.Machine.Linked.
+var cgroupLinks = strings.Join(slices.Sorted(maps.Keys(procstat.CgroupFiles)), " ")
+
+// A gauge measures one run for its programs. It is safe for concurrent use, and takes no lock that is held while a program is waited for.
 type gauge struct {
-	id    uint64
-	total uint64 // of memory
-	run   *run   // set by watch
+	sandbox *Sandbox
+	id      uint64
+	total   uint64 // of memory
+	run     *run   // set by watch
 
 	// inherited is the memory that the processes were restored with, and that their cgroup is not charged for.
 	// kept is the part of that which they may still have.
@@ -49,15 +59,21 @@ type gauge struct {
 // gauges has those of all runs, by id.
 var gauges sync.Map
 
-func newGauge(total uint64) *gauge { return &gauge{id: cmp.Or(rand.Uint64(), 1), total: total} }
+func newGauge(s *Sandbox) *gauge {
+	return &gauge{sandbox: s, id: cmp.Or(rand.Uint64(), 1), total: s.limits.MemoryMb << 20}
+}
 
 // liveFiles returns what a jail is to mount from the file system of package procstat.
 func (l *launcher) liveFiles(g *gauge) map[string]string {
 	s := l.sandbox
 	dir := s.rt.cfg.Files.StatDir()
 	files := map[string]string{"proc/stat": filepath.Join(dir, procstat.MachineName(int(s.limits.Cpus)))}
-	for kind, file := range usageFiles {
-		files[file.path] = filepath.Join(dir, procstat.Usage{Run: g.id, Kind: kind}.Name())
+	kinds := map[string]procstat.Kind{"proc/meminfo": procstat.Meminfo, "proc/loadavg": procstat.Loadavg, jail.MemoryCurrent: procstat.MemoryCurrent}
+	if s.level >= level.Four { // an earlier release could not restore a descriptor for one of these
+		kinds["proc/1/environ"], kinds[jail.CgroupDir] = procstat.Environ, procstat.CgroupDir
+	}
+	for path, kind := range kinds {
+		files[path] = filepath.Join(dir, procstat.Usage{Run: g.id, Kind: kind}.Name())
 	}
 	return files
 }
@@ -69,11 +85,18 @@ func (g *gauge) watch(r *run) {
 }
 
 func usageText(file procstat.Usage) []byte {
-	g, found := gauges.Load(file.Run)
+	watched, found := gauges.Load(file.Run)
 	if !found {
 		return nil
 	}
-	return []byte(usageFiles[file.Kind].text(g.(*gauge)))
+	switch g := watched.(*gauge); file.Kind {
+	case procstat.Environ:
+		return g.environ(file.Reader)
+	case procstat.AbsentPages:
+		return fmt.Append(nil, g.run.processes.AbsentPages(file.PID))
+	default:
+		return []byte(usageTexts[file.Kind](g))
+	}
 }
 
 // noteRestore comes before the programs run.

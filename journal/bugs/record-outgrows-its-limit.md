@@ -27,6 +27,9 @@ Three things were not in the first plan:
 | A round of the thirteenth thousand, mean ms | 167 | 89 |
 | A pause, a resume and another save | After 13,186 saves: `Invalid`, "takes 408607 bytes" | After 16,000: saved, with every file there and `fsck` content |
 
+With the record's limit cut to 4 KiB and no merge, save 260 failed. A pause was still acknowledged, as it drops the list of what the sandbox runs on, but it could not be resumed. With a bound of 64, all 400 saves and the resume succeeded.
+A pause that does not fit, which is what would lose a stopping host's unsaved state, was not seen. It takes a longer list than the last save's by more than the pause drops.
+
 **Limit.** The bound is on uploads. Each pack within one takes another byte, so a root of about 100,000 packs would still not fit twice. That is 400 GB of packs.
 
 **Tests.** `TestSavesStayWithinABoundOnUploads` makes 150 saves and three resumes under a bound of 32. `TestASaveAfterTwentyThousandFitsARecord` saves a root of 20,000 uploads, and replaces the marked test, which put such a record with no save.

@@ -147,13 +147,10 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 	t.privileged("set the id", unix.SYS_SETDOMAINNAME, opts.ID, len(opts.ID))
 	t.showMachine(shown)
 	disk := t.pass(opts.Root)
-	for path, source := range opts.Live {
-		file, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
-		if err != nil {
-			return fmt.Errorf("open the jail's /%s: %w", path, err)
-		}
-		defer closeAll(file)
-		t.privileged("attach /"+path, unix.SYS_MOVE_MOUNT, t.pass(file), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	closeLive, err := t.cover(opts.Live)
+	defer closeLive()
+	if err != nil {
+		return err
 	}
 	t.call("close files", unix.SYS_CLOSE_RANGE, disk+1, controlFD-1, 0) // enterDisk opens the one after the disk's
 	// Images send their logs to the first process's output, so /proc/1/fd is covered with links to /dev/null.
@@ -162,7 +159,33 @@ func (j *Jail) furnish(ctx context.Context, opts Options) error {
 		return err
 	}
 	t.enterDisk(disk)
-	_, err := j.run(ctx, t, nil)
+	_, err = j.run(ctx, t, nil)
+	return err
+}
+
+// cover mounts files of the host over paths of the jail, as in Options.Live. closeFiles follows the table's run, or an error.
+func (t *table) cover(live map[string]string) (closeFiles func(), err error) {
+	var files []int
+	closeFiles = func() { closeAll(files...) }
+	for path, source := range live {
+		file, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		if err != nil {
+			return closeFiles, fmt.Errorf("open the jail's /%s: %w", path, err)
+		}
+		files = append(files, file)
+		t.privileged("attach /"+path, unix.SYS_MOVE_MOUNT, t.pass(file), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	}
+	return closeFiles, nil
+}
+
+// Cover adds to Options.Live, with absolute paths, in a jail that has started.
+func (j *Jail) Cover(ctx context.Context, live map[string]string) error {
+	t := j.factory.newTable()
+	closeFiles, err := t.cover(live)
+	defer closeFiles()
+	if err == nil {
+		_, err = j.run(ctx, t, nil)
+	}
 	return err
 }
 

@@ -3,6 +3,7 @@ package jail
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -20,6 +21,8 @@ type Machine struct {
 	MemoryBytes uint64
 	Processes   uint64
 	CPUWeight   uint64
+	// Linked are more names in /sys/fs/cgroup, with spaces between them. Each is a link to that name in CgroupDir.
+	Linked string
 }
 
 var hostMachine = sync.OnceValue(func() Machine {
@@ -36,6 +39,9 @@ var machineMounts = []string{"sys/fs/cgroup", cpuDir, "proc/cpuinfo"}
 
 // MemoryCurrent is an empty file, to be covered by one of Options.Live.
 const MemoryCurrent = "sys/fs/cgroup/memory.current"
+
+// CgroupDir is an empty directory, to be covered by one of Options.Live. A Machine has it if it has Linked.
+const CgroupDir = "sys/fs/cgroup/.usage"
 
 const cpuDir = "sys/devices/system/cpu"
 
@@ -61,7 +67,7 @@ func newMachines() (*machines, error) {
 }
 
 func (m Machine) name() string {
-	return fmt.Sprintf("%d-%d-%d-%d", m.CPUs, m.MemoryBytes, m.Processes, m.CPUWeight)
+	return fmt.Sprintf("%d-%d-%d-%d-%x", m.CPUs, m.MemoryBytes, m.Processes, m.CPUWeight, crc32.ChecksumIEEE([]byte(m.Linked)))
 }
 
 func (s *machines) dir(m Machine) string {
@@ -74,7 +80,7 @@ func (s *machines) acquire(m Machine) error {
 	defer s.mu.Unlock()
 	users, known := s.users[m]
 	if !known {
-		if err := writeTree(s.dir(m), m.files()); err != nil {
+		if err := m.write(s.dir(m)); err != nil {
 			return errors.Join(fmt.Errorf("write the files that show limits: %w", err), os.RemoveAll(s.dir(m)))
 		}
 	} else if users == 0 {
@@ -108,6 +114,19 @@ func (t *table) showMachine(m Machine) {
 	for _, path := range machineMounts {
 		t.mount(filepath.Join(ownDir, m.name(), path), path, "", unix.MS_BIND, "")
 	}
+}
+
+func (m Machine) write(root string) error {
+	if err := writeTree(root, m.files()); err != nil {
+		return err
+	}
+	dir, target := filepath.Split(CgroupDir)
+	for name := range strings.FieldsSeq(m.Linked) {
+		if err := os.Symlink(filepath.Join(target, name), filepath.Join(root, dir, name)); err != nil && !errors.Is(err, os.ErrExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeTree makes files that all can read, whatever the umask. A path that ends in a slash is an empty directory.
@@ -153,6 +172,9 @@ func (m Machine) files() map[string]string {
 		"pids.max":              m.Processes,
 	} {
 		files["sys/fs/cgroup/"+name] = fmt.Sprintln(value)
+	}
+	if m.Linked != "" {
+		files[CgroupDir+"/"] = ""
 	}
 	m.addCPUs(files)
 	return files

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -160,7 +161,7 @@ func (c *capture) wallDeadlines() map[uint32]int64 {
 	for i, p := range c.state.Processes { // parents first, and as c.processes has them
 		byPID[p.Pid] = p
 		for _, t := range c.processes[i].threads {
-			if deadline := t.sleep.wallDeadline(t.TID); !askers[p.Pid] || t.TID == c.processes[i].pid && deadline > distant {
+			if deadline := c.wallDeadline(t); !askers[p.Pid] || t.TID == c.processes[i].pid && deadline > distant {
 				count(p.Pid, deadline)
 			}
 		}
@@ -174,6 +175,17 @@ func (c *capture) wallDeadlines() map[uint32]int64 {
 		note(pid, deadline)
 	}
 	return deadlines
+}
+
+// wallDeadline is the sleep's, which may also be on the boot clock where that keeps pace with the wall clock.
+func (c *capture) wallDeadline(t *thread) int64 {
+	s := t.sleep
+	onBootClock := s.interrupted && s.nr == unix.SYS_CLOCK_NANOSLEEP && s.args[0] == unix.CLOCK_BOOTTIME && s.args[1]&unix.TIMER_ABSTIME != 0
+	if !onBootClock || c.sandbox.level < level.Four {
+		return s.wallDeadline(t.TID)
+	}
+	when, _ := readTime(t.TID, s.args[2], time.Nanosecond)
+	return time.Now().Add(c.clocks.until(unix.CLOCK_BOOTTIME, when)).UnixNano()
 }
 
 // wallDeadline returns the time on the wall clock at which the sleep ends, or zero if it is not set for one.

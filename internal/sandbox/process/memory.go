@@ -283,6 +283,9 @@ func (r *restorer) fillAreas(m member, userfault *tracee.Call) ([]chore, error) 
 	}
 	r.spaces[m.Pid] = space
 	space.Distinct = l.distinct
+	if r.showsAbsent(m.Pid) {
+		r.sandbox.paged.note(m.threads[0].TID, m.Pid, space, false)
+	}
 	if early := l.early.minus(l.patched); early != nil { // prime gives it the others
 		chores = append(chores, func(ctx context.Context) error { return onHost(space.LoadOwn(ctx, early)) })
 	}

@@ -151,7 +151,11 @@ func (v *visit) offload(ctx context.Context) error {
 		return v.flush()
 	})
 	// It may have stored some even if it has failed.
-	v.paged.Distinct = heldOrigins(stopped).minus(before).union(v.paged.Distinct)
+	after := heldOrigins(stopped)
+	v.paged.Distinct = after.minus(before).union(v.paged.Distinct)
+	if after.bytes() >= leastShown {
+		v.sandbox.paged.note(v.process.pid, int32(v.process.threads[0].status.Uint("NStgid", 10)), v.paged, true)
+	}
 	return err
 }
 

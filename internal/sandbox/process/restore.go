@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/lazyfs/procstat"
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
@@ -37,6 +38,8 @@ type RestoreOptions struct {
 	Spare *os.File
 	// StatDir is where package procstat is mounted. Without it, start times and CPU times begin again.
 	StatDir string
+	// Run, if set, is the number by which that package asks for AbsentPages.
+	Run uint64
 	// WorkingSet is loaded once Fetched, if set, has waited for Prefetch. The programs wait for
 	// that, or each of their faults would ask the store again for what is on its way.
 	WorkingSet []snapshot.Hint
@@ -78,6 +81,8 @@ type restorer struct {
 	deltaBytes int64  // read so far
 	used       []span // the addresses of init and of every process
 	templates  span   // where init has those, if any
+	// covering is what covers has returned.
+	covering []procstat.File
 	// passed are the descriptors that init has been given: the bases by their blobs' numbers, and some others.
 	passed  map[uint32]int
 	sources map[uint32]*pager.Source // the shared blobs, by their numbers
@@ -287,7 +292,7 @@ func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File
 	return external, nil
 }
 
-// The keys of restorer.passed that are no blob's number. See also statNumber.
+// The keys of restorer.passed that are no blob's number. See also coverNumber.
 const (
 	lastPIDKey = 0
 	deviceKey  = 1<<32 - 1

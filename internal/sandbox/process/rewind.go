@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/process/state"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/wire/phase"
@@ -42,14 +43,18 @@ func (r *restorer) rewindClocks(warmed <-chan struct{}) error {
 	if lost < leastRewind {
 		return nil
 	}
-	clocks := offsets{r.clocks.monotonic - int64(lost), r.clocks.boottime - int64(lost)}
+	lostUptime := lost
+	if r.sandbox.level >= level.Four { // the boot clock keeps pace with the wall clock
+		lostUptime = 0
+	}
+	clocks := offsets{r.clocks.monotonic - int64(lost), r.clocks.boottime - int64(lostUptime)}
 	if err := r.moveClocks(clocks); err != nil {
 		return onHost(fmt.Errorf("putting the clocks back: %w", err))
 	}
 	r.clocks = clocks
 	if shown := r.sandbox.machine.Load(); shown != nil {
 		rewound := *shown
-		rewound.UptimeOffset -= lost
+		rewound.UptimeOffset -= lostUptime
 		r.sandbox.ShowMachine(rewound)
 	}
 	if r.options.Rewound != nil {

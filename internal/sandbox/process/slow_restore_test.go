@@ -63,6 +63,7 @@ func TestClocksStandStillDuringASlowRestore(t *testing.T) {
 			var seen [7]float64
 			_, err = fmt.Sscan(answer, &seen[0], &seen[1], &seen[2], &seen[3], &seen[4], &seen[5], &seen[6])
 			check(t, err)
+			seen[1] -= slow.Seconds() // the boot clock runs on
 			for i, what := range []string{"the monotonic clock", "the boot clock", "a child", "a new process", "a POSIX timer", "a timerfd", "an alarm"} {
 				if seen[i] < 0 || seen[i] > most {
 					t.Errorf("%s saw %.2f s go by, and at most %.2f s did outside the restore's wait", what, seen[i], most)

@@ -150,25 +150,40 @@ func timesOf(p *state.Process) procstat.Times {
 	return times
 }
 
-func (r *restorer) coveredProcesses() []*state.Process {
+// covers returns the files that a restore mounts over those of its processes.
+func (r *restorer) covers() (files []procstat.File) {
 	if r.options.StatDir == "" {
 		return nil
 	}
-	return r.state.Processes[:min(len(r.state.Processes), maxCovered)]
+	for _, p := range r.state.Processes[:min(len(r.state.Processes), maxCovered)] {
+		file := procstat.File{Init: r.sandbox.init, PID: int(p.Pid), Times: timesOf(p)}
+		bases := []string{procstat.Stat}
+		if r.showsAbsent(p.Pid) {
+			file.Run, bases = r.options.Run, append(bases, procstat.Status, procstat.Statm)
+		}
+		for _, file.Base = range bases {
+			files = append(files, file)
+		}
+	}
+	return files
 }
 
-// statNumber stands for the mount of a process's stat among the numbers of the files that init is given.
-func statNumber(p *state.Process) uint32 { return 1<<30 | uint32(p.Pid) }
+func (r *restorer) showsAbsent(pid int32) bool {
+	return r.options.Run != 0 && r.layouts[pid].paged().bytes() >= leastShown
+}
 
-// openStats adds a detached mount for each process to files.
+// coverNumber stands for the mount of one of covers among the numbers of the files that init is given.
+func coverNumber(i int) uint32 { return 1<<30 | uint32(i) }
+
+// openStats adds a detached mount for each of covers to files.
 func (r *restorer) openStats(files map[uint32]int) error {
-	for _, p := range r.coveredProcesses() {
-		file := procstat.File{Init: r.sandbox.init, PID: int(p.Pid), Times: timesOf(p)}
+	r.covering = r.covers()
+	for i, file := range r.covering {
 		mount, err := unix.OpenTree(unix.AT_FDCWD, filepath.Join(r.options.StatDir, file.Name()), unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		if err != nil {
-			return fmt.Errorf("the stat of process %d: %w", p.Pid, err)
+			return fmt.Errorf("the %s of process %d: %w", file.Base, file.PID, err)
 		}
-		files[statNumber(p)] = mount
+		files[coverNumber(i)] = mount
 	}
 	return nil
 }
@@ -185,9 +200,9 @@ func (r *restorer) coverStats() error {
 		}
 		r.sandbox.coverings[pid] = covering{stat.Field(procstat.StartField), p.StartTicks, r.usedBy(p)}
 	}
-	for _, p := range r.coveredProcesses() {
-		target := fmt.Sprintf("/proc/%d/stat", p.Pid)
-		init.batch.Call(unix.SYS_MOVE_MOUNT, r.passed[statNumber(p)], "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH).Label("covering " + target)
+	for i, file := range r.covering {
+		target := coveredPath(file)
+		init.batch.Call(unix.SYS_MOVE_MOUNT, r.passed[coverNumber(i)], "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH).Label("covering " + target)
 	}
 	return init.flush()
 }

@@ -1,4 +1,5 @@
-// Package procstat serves /proc/PID/stat for restored processes, and for every sandbox /proc/stat (machine.go)
+// Package procstat serves /proc/PID/stat for restored processes, status and statm for large ones (resident.go), and
+// for every sandbox /proc/stat (machine.go)
 // and the files that show what it uses (usage.go).
 //
 // The kernel cannot set a process's start time or CPU times. Programs take the pid and the start time together as a
@@ -54,10 +55,14 @@ type Times struct {
 	CPU [4]uint64
 }
 
-// A File stands for the stat of one process.
+// A File stands for one of a process's files.
 type File struct {
 	Init int // the host's pid for the sandbox's init
 	PID  int // in the sandbox
+	// Base is Stat, Status or Statm.
+	Base string
+	// Run, if set, is as in Usage, and has the process's AbsentPages added to its resident size.
+	Run uint64
 	// Times are the process's start time, and what it had used before it was restored.
 	Times
 	// cpus makes it stand for /proc/stat instead.
@@ -67,11 +72,11 @@ type File struct {
 	usage Usage
 }
 
-const nameFormat = "%d-%d-%d-%d-%d-%d-%d"
+const nameFormat = "%d-%d-%d-%d-%d-%d-%d-%d-%s"
 
 // Name returns the file's name in the top directory of the file system.
 func (f File) Name() string {
-	return fmt.Sprintf(nameFormat, f.Init, f.PID, f.Start, f.CPU[0], f.CPU[1], f.CPU[2], f.CPU[3])
+	return fmt.Sprintf(nameFormat, f.Init, f.PID, f.Start, f.CPU[0], f.CPU[1], f.CPU[2], f.CPU[3], f.Run, f.Base)
 }
 
 func parseName(name string) (f File, ok bool) {
@@ -81,7 +86,7 @@ func parseName(name string) (f File, ok bool) {
 	if _, err := fmt.Sscanf(name, usageFormat, &f.usage.Run, &f.usage.Kind); err == nil {
 		return f, f.usage.Run != 0
 	}
-	_, err := fmt.Sscanf(name, nameFormat, &f.Init, &f.PID, &f.Start, &f.CPU[0], &f.CPU[1], &f.CPU[2], &f.CPU[3])
+	_, err := fmt.Sscanf(name, nameFormat, &f.Init, &f.PID, &f.Start, &f.CPU[0], &f.CPU[1], &f.CPU[2], &f.CPU[3], &f.Run, &f.Base)
 	return f, err == nil
 }
 
@@ -134,12 +139,9 @@ func (f File) hostPID() (int, error) {
 	return int(pid), nil
 }
 
-// text returns what a thread, with the host's ids, is to read. The sandbox's own copy of the real file is covered.
+// statText returns what a thread, with the host's ids, is to read. The sandbox's own copy of the real file is covered.
 // So the sums over all threads come from the host's copy, and the pids from the sandbox's file for the first thread.
-func (f File) text(hostPID int, reader fuse.Caller) ([]byte, error) {
-	if f.cpus > 0 {
-		return machineText(f.cpus, int(reader.Pid))
-	}
+func (f File) statText(hostPID int, absent uint64, reader fuse.Caller) ([]byte, error) {
 	whole, err := readStat(fmt.Sprintf("/proc/%d/stat", hostPID))
 	if err != nil {
 		return nil, err
@@ -160,6 +162,7 @@ func (f File) text(hostPID int, reader fuse.Caller) ([]byte, error) {
 		since, _ := strconv.ParseUint(string(*field), 10, 64)
 		*field = strconv.AppendUint(nil, before+since, 10)
 	}
+	*whole.field(residentField) = []byte(addTo(string(*whole.field(residentField)), absent))
 	if int(reader.Pid) == hostPID { // it sleeps only because it waits for us
 		*whole.field(firstAfterName) = []byte("R")
 	}
@@ -192,13 +195,19 @@ type server struct {
 	usage      func(Usage) []byte
 	readers    chan struct{}
 	lastHandle atomic.Uint64
-	// texts has, by handle, what was last read from the start, so that a read in pieces sees one text.
-	texts *otter.Cache[uint64, []byte]
+	// texts has the last reading by handle, so that a read in pieces sees one text. As in the kernel, a read elsewhere gets a new one.
+	texts *otter.Cache[uint64, reading]
 
 	mu       sync.Mutex
 	files    map[uint64]*shownFile
 	nodes    map[File]uint64
 	lastNode uint64
+}
+
+// A reading is a text, and the offset at which the last read of it ended.
+type reading struct {
+	text []byte
+	end  uint64
 }
 
 // A shownFile is one that the kernel has a node for.
@@ -213,23 +222,35 @@ func New(usage func(Usage) []byte) fuse.RawFileSystem {
 		usage:         usage,
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		readers:       make(chan struct{}, maxReaders),
-		texts:         otter.Must(&otter.Options[uint64, []byte]{MaximumSize: maxTexts}),
+		texts:         otter.Must(&otter.Options[uint64, reading]{MaximumSize: maxTexts}),
 		files:         map[uint64]*shownFile{},
 		nodes:         map[File]uint64{},
 		lastNode:      fuse.FUSE_ROOT_ID,
 	}
 }
 
-func attributes(node uint64) fuse.Attr {
+func attributes(node uint64, file File) fuse.Attr {
 	if node == fuse.FUSE_ROOT_ID {
 		return fuse.Attr{Ino: node, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
+	}
+	if file.usage.Kind == CgroupDir {
+		return fuse.Attr{Ino: node, Mode: unix.S_IFDIR | 0o555, Nlink: 2}
 	}
 	return fuse.Attr{Ino: node, Mode: unix.S_IFREG | 0o444, Nlink: 1, Blksize: 1024}
 }
 
+// find keeps a sandbox, which can look into its CgroupDir, from naming any other file.
+func (s *server) find(dir uint64, name string) (File, bool) {
+	if dir == fuse.FUSE_ROOT_ID {
+		return parseName(name)
+	}
+	kind, ok := CgroupFiles[name]
+	return File{usage: Usage{Run: s.file(dir).usage.Run, Kind: kind}}, ok
+}
+
 // Lookup lets a name expire at once, so that the kernel forgets the node as soon as its mount is gone.
-func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	file, ok := parseName(name)
+func (s *server) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	file, ok := s.find(in.NodeId, name)
 	if !ok {
 		return fuse.ENOENT
 	}
@@ -243,7 +264,7 @@ func (s *server) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *f
 		s.files[node] = &shownFile{File: file}
 	}
 	s.files[node].lookups++
-	out.NodeId, out.Attr, out.AttrValid = node, attributes(node), forever
+	out.NodeId, out.Attr, out.AttrValid = node, attributes(node, file), forever
 	return fuse.OK
 }
 
@@ -272,7 +293,7 @@ func (s *server) file(node uint64) File {
 }
 
 func (s *server) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	out.Attr, out.AttrValid = attributes(in.NodeId), forever
+	out.Attr, out.AttrValid = attributes(in.NodeId, s.file(in.NodeId)), forever
 	return fuse.OK
 }
 
@@ -287,22 +308,66 @@ func (s *server) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fus
 }
 
 func (s *server) Read(_ <-chan struct{}, in *fuse.ReadIn, _ []byte) (fuse.ReadResult, fuse.Status) {
-	text, known := s.texts.GetIfPresent(in.Fh)
-	if in.Offset == 0 || !known {
+	last, known := s.texts.GetIfPresent(in.Fh)
+	text := last.text
+	if in.Offset == 0 || !known || in.Offset != last.end {
 		s.readers <- struct{}{}
 		defer func() { <-s.readers }()
-		var err error
-		if file := s.file(in.NodeId); file.usage.Run != 0 {
-			text = s.usage(file.usage)
-		} else if text, err = file.text(int(in.Fh&(1<<pidBits-1)), in.Caller); err != nil {
-			return nil, fuse.Status(unix.ESRCH)
-		}
-		if len(text) <= maxText {
-			s.texts.Set(in.Fh, text)
+		var status fuse.Status
+		text, status = s.text(s.file(in.NodeId), int(in.Fh&(1<<pidBits-1)), in.Caller)
+		if !status.Ok() {
+			return nil, status
 		}
 	}
-	text = text[min(in.Offset, uint64(len(text))):]
-	return fuse.ReadResultData(text[:min(int(in.Size), len(text))]), fuse.OK
+	piece := text[min(in.Offset, uint64(len(text))):]
+	piece = piece[:min(int(in.Size), len(piece))]
+	if len(text) <= maxText {
+		s.texts.Set(in.Fh, reading{text, in.Offset + uint64(len(piece))})
+	}
+	return fuse.ReadResultData(piece), fuse.OK
+}
+
+// text returns what a thread is to read of a file. hostPID is the process's, if the file is a process's.
+func (s *server) text(file File, hostPID int, reader fuse.Caller) ([]byte, fuse.Status) {
+	if usage := file.usage; usage.Run != 0 {
+		usage.Reader = reader.Uid
+		text := s.usage(usage)
+		if usage.Kind == Environ && len(text) == 0 {
+			return nil, fuse.EACCES
+		}
+		return text, fuse.OK
+	}
+	var absent uint64
+	if file.Run != 0 {
+		absent = firstNumber(string(s.usage(Usage{Run: file.Run, Kind: AbsentPages, PID: hostPID})))
+	}
+	var text []byte
+	var err error
+	switch {
+	case file.cpus > 0:
+		text, err = machineText(file.cpus, int(reader.Pid))
+	case file.Base == Status:
+		text, err = file.statusText(absent, int(reader.Pid) == hostPID)
+	case file.Base == Statm:
+		text, err = file.statmText(absent)
+	default:
+		text, err = file.statText(hostPID, absent, reader)
+	}
+	if err != nil {
+		return nil, fuse.Status(unix.ESRCH)
+	}
+	return text, fuse.OK
+}
+
+// OpenDir and ReadDir show a CgroupDir as empty. Programs come to its files through links.
+func (s *server) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.OK }
+
+func (s *server) ReadDir(<-chan struct{}, *fuse.ReadIn, *fuse.DirEntryList) fuse.Status {
+	return fuse.OK
+}
+
+func (s *server) ReadDirPlus(<-chan struct{}, *fuse.ReadIn, *fuse.DirEntryList) fuse.Status {
+	return fuse.OK
 }
 
 func (s *server) Release(_ <-chan struct{}, in *fuse.ReleaseIn) { s.texts.Invalidate(in.Fh) }

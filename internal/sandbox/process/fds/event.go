@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -29,6 +30,7 @@ func captureSignalfd(d *description) { d.file.Kind = &File_Signalfd{d.info.Uint(
 // captureTimerfd records a deadline and not the time left, because time passes for a parked sandbox.
 func (c *Capture) captureTimerfd(d *description) error {
 	timer := &Timerfd{Clock: int32(d.info.Uint("clockid", 10)), Flags: uint32(d.info.Uint("settime flags", 8))}
+	timer.MonotonicDeadline = timer.Clock == unix.CLOCK_BOOTTIME && c.sandbox.Level >= level.Four
 	d.file.Kind = &File_Timerfd{timer}
 	return d.borrow(func(fd int) error {
 		var spec unix.ItimerSpec
@@ -123,7 +125,7 @@ func (d *description) fields() (tracee.Fields, error) {
 
 // DeadlineClock returns the clock that DeadlineNs is on.
 func (t *Timerfd) DeadlineClock() int32 {
-	if t.Clock == unix.CLOCK_BOOTTIME || t.onWallClock() {
+	if t.Clock == unix.CLOCK_BOOTTIME && !t.MonotonicDeadline || t.onWallClock() {
 		return t.Clock
 	}
 	return unix.CLOCK_MONOTONIC

@@ -6,10 +6,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 const inotifySetNextWatch = 0x40044900 // INOTIFY_IOC_SETNEXTWD
@@ -210,7 +213,16 @@ func (c *Capture) linkWatches() error {
 		match("/sys", &st)
 	}
 	for queue := []string{"/sys"}; len(queue) > 0 && len(missing) > 0; queue = queue[1:] {
-		below, _ := c.searchDirectory(queue[0], match)
+		below, _ := c.searchDirectory(queue[0], func(path string, st *unix.Stat_t) bool {
+			if st.Mode&unix.S_IFMT != unix.S_IFLNK {
+				return match(path, st)
+			}
+			// Some of the cgroup's files are links into a directory that lists nothing.
+			link, _ := tracee.Readlink(c.sandbox.InitPID, "root"+path) // /sys is ours, and does not change
+			target := filepath.Join(parent(path), link)
+			linked, err := c.statInside(target)
+			return match(path, st) || err == nil && match(target, &linked)
+		})
 		queue = append(queue, below...)
 	}
 	root, err := c.statInside("/")

@@ -2056,14 +2056,16 @@ func (x *Epoll) GetWatches() []*Epoll_Watch {
 }
 
 type Timerfd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Clock         int32                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	Flags         uint32                 `protobuf:"varint,2,opt,name=flags,proto3" json:"flags,omitempty"`
-	Ticks         uint64                 `protobuf:"varint,3,opt,name=ticks,proto3" json:"ticks,omitempty"`
-	DeadlineNs    int64                  `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"` // on the sandbox's clock; 0 if disarmed
-	IntervalNs    int64                  `protobuf:"varint,5,opt,name=interval_ns,json=intervalNs,proto3" json:"interval_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Clock      int32                  `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Flags      uint32                 `protobuf:"varint,2,opt,name=flags,proto3" json:"flags,omitempty"`
+	Ticks      uint64                 `protobuf:"varint,3,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	DeadlineNs int64                  `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"` // on the sandbox's clock; 0 if disarmed
+	IntervalNs int64                  `protobuf:"varint,5,opt,name=interval_ns,json=intervalNs,proto3" json:"interval_ns,omitempty"`
+	// From level 4: deadline_ns is on the monotonic clock although the timer is on the boot clock, which runs on in a pause.
+	MonotonicDeadline bool `protobuf:"varint,6,opt,name=monotonic_deadline,json=monotonicDeadline,proto3" json:"monotonic_deadline,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Timerfd) Reset() {
@@ -2129,6 +2131,13 @@ func (x *Timerfd) GetIntervalNs() int64 {
 		return x.IntervalNs
 	}
 	return 0
+}
+
+func (x *Timerfd) GetMonotonicDeadline() bool {
+	if x != nil {
+		return x.MonotonicDeadline
+	}
+	return false
 }
 
 type Inotify struct {
@@ -3819,7 +3828,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\rR\x04file\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x05R\x06number\x12\x16\n" +
 	"\x06events\x18\x03 \x01(\rR\x06events\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\x04R\x04data\"\x8d\x01\n" +
+	"\x04data\x18\x04 \x01(\x04R\x04data\"\xbc\x01\n" +
 	"\aTimerfd\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x05R\x05clock\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x14\n" +
@@ -3827,7 +3836,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\vdeadline_ns\x18\x04 \x01(\x03R\n" +
 	"deadlineNs\x12\x1f\n" +
 	"\vinterval_ns\x18\x05 \x01(\x03R\n" +
-	"intervalNs\"\xb1\x02\n" +
+	"intervalNs\x12-\n" +
+	"\x12monotonic_deadline\x18\x06 \x01(\bR\x11monotonicDeadline\"\xb1\x02\n" +
 	"\aInotify\x125\n" +
 	"\awatches\x18\x01 \x03(\v2\x1b.forkyard.fds.Inotify.WatchR\awatches\x123\n" +
 	"\x06events\x18\x02 \x03(\v2\x1b.forkyard.fds.Inotify.EventR\x06events\x1a[\n" +
