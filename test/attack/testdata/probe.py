@@ -60,7 +60,7 @@ for flag in 0x10000000, 0x20000, 0x40000000, 0x20000000, 0x8000000, 0x4000000, 0
 for kind in (17, 3, 0), (38, 5, 0), (40, 1, 0), (16, 3, 12), (16, 3, 15), (2, 3, 6), (2, 3, 1), (10, 3, 58), (17, 2, 0), (2, 1, 132), (2, 10, 0):
     denied("socket", socket.socket, *kind)
 
-for name in "mem", "environ", "maps", "fd/3", "root/etc/passwd", "exe", "syscall", "ns/user", "auxv":
+for name in "mem", "task/1/environ", "maps", "fd/3", "root/etc/passwd", "exe", "syscall", "ns/user", "auxv":
     denied("read init", lambda path: os.read(os.open(path, os.O_RDONLY), 1), "/proc/1/" + name)
 if libc.ptrace(0x4206, 1, 0, 0) == 0 or libc.syscall(438, os.pidfd_open(1), 3, 0) >= 0:
     print("reached init")
