@@ -5519,7 +5519,9 @@ type Started struct {
 	// Some caller, maybe this one, has yet to be sent output that is there.
 	Unsent bool `protobuf:"varint,45,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	// How many bytes it has had by InputRequest.offset, and one more if they have ended.
-	Fed           uint64 `protobuf:"varint,60,opt,name=fed,proto3" json:"fed,omitempty"`
+	Fed uint64 `protobuf:"varint,60,opt,name=fed,proto3" json:"fed,omitempty"`
+	// Another call was following the command when its gateway died, before it had been sent the end, and it has not come back. A pause forgets that.
+	FollowerCut   bool `protobuf:"varint,61,opt,name=follower_cut,json=followerCut,proto3" json:"follower_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5622,6 +5624,13 @@ func (x *Started) GetFed() uint64 {
 		return x.Fed
 	}
 	return 0
+}
+
+func (x *Started) GetFollowerCut() bool {
+	if x != nil {
+		return x.FollowerCut
+	}
+	return false
 }
 
 type Exit struct {
@@ -7552,7 +7561,10 @@ type DialRequest struct {
 	MarksEnd bool `protobuf:"varint,71,opt,name=marks_end,json=marksEnd,proto3" json:"marks_end,omitempty"`
 	End      bool `protobuf:"varint,72,opt,name=end,proto3" json:"end,omitempty"`
 	// A gateway sets it in the first message, to the host that it means. A successor at that address answers Moved.
-	Incarnation   string `protobuf:"bytes,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation string `protobuf:"bytes,73,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A gateway sets it in the first message. Until the caller's data ends, it then sends a message at least every 250 ms, if need be an empty one.
+	// After 1.3 s without any, the host takes the connection for held up. That interrupts commands, unless the connection turns out to have been idle.
+	Beats         bool `protobuf:"varint,74,opt,name=beats,proto3" json:"beats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7634,6 +7646,13 @@ func (x *DialRequest) GetIncarnation() string {
 		return x.Incarnation
 	}
 	return ""
+}
+
+func (x *DialRequest) GetBeats() bool {
+	if x != nil {
+		return x.Beats
+	}
+	return false
 }
 
 // The first DialResponse is empty, and says that the port is connected.
@@ -8234,7 +8253,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"\x9f\x02\n" +
+	"\x05event\"\xc2\x02\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
@@ -8247,7 +8266,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cut\x18+ \x01(\bR\x03cut\x12\x12\n" +
 	"\x04gone\x18, \x01(\bR\x04gone\x12\x16\n" +
 	"\x06unsent\x18- \x01(\bR\x06unsent\x12\x10\n" +
-	"\x03fed\x18< \x01(\x04R\x03fed\"\xa0\x03\n" +
+	"\x03fed\x18< \x01(\x04R\x03fed\x12!\n" +
+	"\ffollower_cut\x18= \x01(\bR\vfollowerCut\"\xa0\x03\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -8441,7 +8461,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.forkyard.v1.FileInfoR\aentries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\xd2\x01\n" +
+	"generation\"\xe8\x01\n" +
 	"\vDialRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
@@ -8450,7 +8470,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"half_close\x18F \x01(\bR\thalfClose\x12\x1b\n" +
 	"\tmarks_end\x18G \x01(\bR\bmarksEnd\x12\x10\n" +
 	"\x03end\x18H \x01(\bR\x03end\x12 \n" +
-	"\vincarnation\x18I \x01(\tR\vincarnation\"4\n" +
+	"\vincarnation\x18I \x01(\tR\vincarnation\x12\x14\n" +
+	"\x05beats\x18J \x01(\bR\x05beats\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
 	"\x03end\x18F \x01(\bR\x03end2\x88\x12\n" +

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -43,8 +44,13 @@ func relay[T any](p *peer, stream *connect.ServerStreamForClient[T], send func(*
 
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
 	pin := func() {}
-	if req.Target.GetKey() != "" && !req.CheckKey { // a key that a user has chosen runs anew once its command is undone
+	if req.Target.GetKey() != "" && !req.CheckKey {
 		pin = func() { g.pin(ctx, req.Target) }
+	}
+	if req.CheckKey {
+		if err := g.pinOwnKey(ctx, req.Target); err != nil {
+			return err
+		}
 	}
 	if pin(); req.Target != nil && req.Target.Key == "" {
 		req.Target.Key = newKey() // so that we can follow the command if its sandbox moves
@@ -186,6 +192,8 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 		defer context.AfterFunc(ctx, hangUp)()
 		// A connection ends with p, and cannot be made again as other calls are. So p's successor must not take it.
 		first.Incarnation = string(p.id)
+		status, _ := g.members.Get(p.id)
+		first.Beats = status.Level >= level.Four // an older host would take beats for data, and never end a half-closed connection
 		if err := host.Send(first); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
@@ -203,21 +211,7 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 			}
 			if !connected {
 				connected = true
-				go func() {
-					defer func() { _ = host.CloseRequest() }()
-					for {
-						req, err := client.Receive()
-						if err == nil {
-							err = host.Send(req)
-						}
-						if err != nil && !errors.Is(err, io.EOF) {
-							hangUp() // first, or the host would take this for the end of an older client's data
-						}
-						if err != nil {
-							return
-						}
-					}
-				}()
+				go passToHost(client, host, first.Beats, hangUp)
 			}
 			if err := client.Send(res); err != nil {
 				return err
@@ -226,8 +220,34 @@ func (g guest) Dial(ctx context.Context, client *connect.BidiStream[api.DialRequ
 	})
 }
 
+// passToHost copies what the caller of Dial sends.
+func passToHost(client *connect.BidiStream[api.DialRequest, api.DialResponse], host *connect.BidiStreamForClientSimple[api.DialRequest, api.DialResponse], beats bool, hangUp func()) {
+	defer func() { _ = host.CloseRequest() }()
+	send := host.Send
+	if beats {
+		sender := keepBeating(host.Send)
+		defer sender.stop()
+		send = sender.send
+	}
+	for {
+		req, err := client.Receive()
+		if err == nil {
+			err = send(req)
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			hangUp() // first, or the host would take this for the end of an older client's data
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
 func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return p.guest.Input(ctx, req) })
+	if feedsCommand(req) { // it may have waited in a socket while this process stood still
+		req.HeldUs = max(req.HeldUs, g.stillness.justEnded().Microseconds())
+	}
+	return g.change(ctx, req.Target, func(ctx context.Context, p *peer) (*api.GuestResponse, error) { return g.inputOn(ctx, p, req) })
 }
 
 func (g guest) Signal(ctx context.Context, req *api.SignalRequest) (*api.GuestResponse, error) {

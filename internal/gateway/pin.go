@@ -19,6 +19,29 @@ const pinTimeout = time.Second
 
 // pin gives target its call's generation, unless it has one, or etcd is silent.
 func (g *Gateway) pin(ctx context.Context, target *api.Target) {
+	g.pinWith(ctx, target, g.generationOf)
+}
+
+// pinOwnKey is pin for a command whose key a user has chosen. That is meant to run anew once the command has been undone,
+// so only a ticket can tell a new call from a delayed retry.
+func (g *Gateway) pinOwnKey(ctx context.Context, target *api.Target) (refusal error) {
+	if attemptOf(ctx) == nil {
+		return nil
+	}
+	g.pinWith(ctx, target, func(ctx context.Context, target *api.Target) uint64 {
+		record, err := g.ledger.GetSandbox(ctx, target.Sandbox)
+		if err != nil {
+			return 0
+		}
+		if record.Generation > 1 {
+			refusal = g.tickets.checkAfter(ctx, record)
+		}
+		return record.Generation
+	})
+	return refusal
+}
+
+func (g *Gateway) pinWith(ctx context.Context, target *api.Target, generationOf func(context.Context, *api.Target) uint64) {
 	if checkTarget(target) != nil || target.Generation != 0 || target.Key == "" {
 		return
 	}
@@ -27,7 +50,8 @@ func (g *Gateway) pin(ctx context.Context, target *api.Target) {
 	}
 	asking, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()
-	if target.Generation = g.generationOf(asking, target); target.Generation == 0 && asking.Err() != nil && ctx.Err() == nil {
+	target.Generation = generationOf(asking, target)
+	if target.Generation == 0 && asking.Err() != nil && ctx.Err() == nil {
 		g.pinFailed.Store(new(time.Now()))
 	}
 }

@@ -146,7 +146,7 @@ func (g *Gateway) forward(ctx context.Context, target *api.Target, begun *bool, 
 			}
 			if p == nil {
 				if !awaitsOthers {
-					if err := g.tickets.checkWake(ctx, record); err != nil {
+					if err := g.tickets.checkAfter(ctx, record); err != nil {
 						return err
 					}
 					outcome := g.resumeOne(ctx, record)

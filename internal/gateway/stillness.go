@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/api"
 )
 
 // A gateway that has stood still wakes with tries in its handlers and in its sockets, whose calls others have answered. Their keys
@@ -29,6 +31,8 @@ type stillness struct {
 	mu sync.Mutex
 	// These are by bootTime.
 	checked, emptied time.Duration
+	// The last gap between two checks of over api.LongestSilence lasted for gap, and ended at woke.
+	gap, woke time.Duration
 	// awake ends at each waking.
 	awake context.Context
 	end   context.CancelFunc
@@ -44,6 +48,9 @@ func (s *stillness) since() (awake context.Context, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := bootTime()
+	if s.awake != nil && now-s.checked > api.LongestSilence {
+		s.gap, s.woke = now-s.checked, now
+	}
 	if s.awake != nil && now-s.checked > ticketLife {
 		s.end()
 		s.awake, s.emptied = nil, now+emptyingTime
@@ -55,6 +62,17 @@ func (s *stillness) since() (awake context.Context, err error) {
 		return nil, errStoodStill
 	}
 	return s.awake, nil
+}
+
+// justEnded returns for how long the gateway has stood still, if it has only just woken and may be emptying its sockets.
+func (s *stillness) justEnded() time.Duration {
+	_ = s.check() // which notices the waking, if nobody has yet
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.checked-s.woke > api.LongestSilence {
+		return 0
+	}
+	return s.gap
 }
 
 // bound lets no request outlast a stillness.

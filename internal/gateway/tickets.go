@@ -180,11 +180,11 @@ func (ts *tickets) check(a *attempt, message any) error {
 	return a.refuse(ts.issue(0))
 }
 
-// checkWake refuses an attempt that may have been sent before its sandbox was paused. The sandbox's keys are in its
-// saved state, so only resuming it would show whether the call has been answered.
-func (ts *tickets) checkWake(ctx context.Context, paused *ledger.Sandbox) error {
-	if a := attemptOf(ctx); a != nil && a.ticket.rev < paused.Rev {
-		return a.refuse(ts.issue(paused.Rev))
+// checkAfter refuses an attempt that may have been sent before a sandbox's record was last written. It is for a sandbox whose
+// keys cannot say whether the call has been answered: they are in the saved state of one that is paused, and a rollback undoes them.
+func (ts *tickets) checkAfter(ctx context.Context, record *ledger.Sandbox) error {
+	if a := attemptOf(ctx); a != nil && a.ticket.rev < record.Rev {
+		return a.refuse(ts.issue(record.Rev))
 	}
 	return nil
 }

@@ -53,6 +53,8 @@ type instance struct {
 	failedReads atomic.Int64
 	// unsaved says why its last periodic save failed, if it did.
 	unsaved atomic.Pointer[string]
+
+	cutFollowers cutFollowers
 }
 
 var errMoved = api.Errorf(api.Moved, "the sandbox is not on this host")

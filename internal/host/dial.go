@@ -44,8 +44,12 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 		passed := make(chan struct{}, 1)
-		go passToPort(conn, req, stream, passed)
-		if err := g.passFromPort(ctx, stream, conn); err != nil || !req.HalfClose {
+		var beats *beatWatch
+		if req.Beats {
+			beats = watchBeats(in.Sandbox.Commands())
+		}
+		go passToPort(conn, req, func() (*api.DialRequest, error) { return beats.receive(stream.Receive) }, passed)
+		if err := g.passFromPort(ctx, stream, conn, beats); err != nil || !req.HalfClose {
 			return err
 		}
 		if err := stream.Send(&api.DialResponse{End: true}); err != nil {
@@ -90,11 +94,11 @@ func gatewayIsGone(ctx context.Context) (gone bool) {
 }
 
 // passToPort copies what the caller sends. It signals passed for each piece, and closes it at the end.
-func passToPort(conn net.Conn, first *api.DialRequest, stream *dialStream, passed chan<- struct{}) {
+func passToPort(conn net.Conn, first *api.DialRequest, receive func() (*api.DialRequest, error), passed chan<- struct{}) {
 	defer close(passed)
 	var err error
 	whole := !first.MarksEnd
-	for req := first; err == nil; req, err = stream.Receive() {
+	for req := first; err == nil; req, err = receive() {
 		whole = whole || req.End
 		if _, err := conn.Write(req.Data); err != nil {
 			return
@@ -112,7 +116,7 @@ func passToPort(conn net.Conn, first *api.DialRequest, stream *dialStream, passe
 }
 
 // passFromPort copies what the program sends, after an empty message that says it is connected. It returns nil at the end of the data.
-func (g guest) passFromPort(ctx context.Context, stream *dialStream, conn net.Conn) (err error) {
+func (g guest) passFromPort(ctx context.Context, stream *dialStream, conn net.Conn, beats *beatWatch) (err error) {
 	buffer := make([]byte, 32<<10)
 	for n := 0; ; {
 		if err := g.mayAnswer(ctx); err != nil {
@@ -121,7 +125,9 @@ func (g guest) passFromPort(ctx context.Context, stream *dialStream, conn net.Co
 		if err := stream.Send(&api.DialResponse{Data: buffer[:n]}); err != nil {
 			return err
 		}
-		if n, err = conn.Read(buffer); errors.Is(err, io.EOF) {
+		n, err = conn.Read(buffer)
+		beats.programSpoke()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err

@@ -56,12 +56,13 @@ func (h *Host) change(ctx context.Context, target *api.Target, fn func(*instance
 }
 
 // events passes a command's events on while this host may answer. awaited says that the caller only waits for its end.
-func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStream[api.ExecEvent], awaited bool) (send func(*api.ExecEvent) error, end func()) {
-	began, unfollow := time.Now(), func() {}
-	return func(event *api.ExecEvent) error {
+func (h *Host) events(ctx context.Context, in *instance, key string, out *connect.ServerStream[api.ExecEvent], awaited bool) (send func(*api.ExecEvent) error, end func()) {
+	began, unfollow, noteEnd := time.Now(), func() {}, func(bool) {}
+	send = func(event *api.ExecEvent) error {
 		if started := event.GetStarted(); started != nil {
 			started.Generation = in.began.Generation
 			unfollow = in.followers().Add(began, awaited)
+			started.FollowerCut, noteEnd = in.cutFollowers.begin(follower{started.Command, key})
 		}
 		if err := h.mayAnswer(ctx); err != nil {
 			return err
@@ -71,7 +72,11 @@ func (h *Host) events(ctx context.Context, in *instance, out *connect.ServerStre
 			return err
 		}
 		return out.Send(event)
-	}, func() { unfollow() }
+	}
+	return send, func() {
+		unfollow()
+		noteEnd(ctx.Err() != nil && gatewayIsGone(ctx))
+	}
 }
 
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
@@ -98,7 +103,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			}
 		}
 		queued := time.Since(began)
-		send, unfollow := g.events(ctx, in, out, !req.KeepStdin && req.Pty == nil)
+		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, !req.KeepStdin && req.Pty == nil)
 		var exit *api.ExecEvent
 		err := in.Commands().Exec(ctx, req, func(event *api.ExecEvent) error {
 			if event.GetStarted() != nil {
@@ -149,7 +154,7 @@ func withoutSnapshot(end *api.Exit, err error) error {
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
-		send, unfollow := g.events(ctx, in, out, false)
+		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, false)
 		defer unfollow()
 		return in.Commands().Attach(ctx, req, send)
 	})

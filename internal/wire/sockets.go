@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync"
+
+	"github.com/forkyard/forkyard/internal/wire/mux"
 )
 
 // sockets are a Dialer's connections of HTTP/2. open is nil once it has hung up.
@@ -41,7 +43,7 @@ func (s *sockets) keeping(dial dialFunc) dialFunc {
 	}
 }
 
-// HangUp ends its connections of HTTP/2 for good, as the end of the process would. A stream that was
+// HangUp ends its connections for good, as the end of the process would. A stream that was
 // cancelled instead would look to the other end like one that its own caller had given up.
 func (d *Dialer) HangUp() {
 	d.sockets.mu.Lock()
@@ -50,4 +52,8 @@ func (d *Dialer) HangUp() {
 		_ = conn.Close() // which fails only if it is closed already
 	}
 	d.sockets.open = nil
+	d.routes.Range(func(_, route any) bool {
+		route.(*mux.Route).HangUp()
+		return true
+	})
 }

@@ -25,9 +25,28 @@
 
 **Other ways.** Timing every `Input` would interrupt commands on a link that is merely slow.
 
-**Still open.** A command that gets the late input and goes on is not interrupted, though a timer of its own may have fired. Nor is one whose input and end go through different handles, as in E2B's layer, or whose Docker client is the one that is held up.
+**Test.** `bugs/test_input_in_stalls.py`.
 
-**Test.** `bugs/test_input_in_stalls.py`. What is open has none.
+## Input that arrives late, and other clients
+**Problem.** A command that got the late input and went on was scored, though a timer of its own had fired. So was one whose input and end went through different handles, as in E2B's layer, or whose Docker client was held up.
+
+**Fix.** Whoever can see a delay tells the host.
+
+| The delay | Who sees it | Outcome |
+|---|---|---|
+| The gateway stands still, and the input waits in its socket | The gateway. It adds the length of its stall to input that it reads within 1.3 s of waking. | `Interrupted`, for every client |
+| The host is cut off from the gateway | The gateway. It pings the host while an input is slow, and reports a silence of 1.3 s. | `Interrupted`, for every client |
+| Any other of over 250 ms | Our SDKs. They subtract the host's own time from the call's, and report the sum. | Lost time, which `max_lost` bounds |
+
+A command can end before the report arrives. The client therefore waits at the exit for slow input that is still under way, and takes the host's amended account.
+The Go client keeps that state for all its handles together, which covers E2B's layer.
+
+**Options.** The gateway could interrupt for any input that takes over a second. But a hundred pieces of 4 MiB queue for longer than that on a healthy cluster, and a ping does not.
+
+**Still open.** Trouble between a client and the gateway is only reported, and only by our SDKs: it cannot be told from a slow link.
+The gateway's report of a partition can come too late for a client that follows the command through another gateway, if the command ends at once.
+
+**Tests.** `TestGoClient` in test/e2e, `test_input_of_other_clients_that_a_silent_gateway_has_held_is_not_scored` and `test_input_that_is_held_on_its_way_is_lost_time`.
 
 ## The same, if the connection is lost meanwhile
 **Ids.** CI-33. **Found by** repeating CW-5's test, in which `forkyard exec` gave 137 in 1 run of 8. The stall is as long as the Go client waits for a ping.

@@ -53,6 +53,7 @@ A ticket of a later revision must have been issued after that, which bounds its 
 | The key is forgotten | A ticket that may be over 150 s old is refused, once the request's body has arrived. |
 | A restore of etcd forgets the key at once | A ticket names the last declared restore. |
 | The sandbox has been paused since | A call resumes it only if its ticket's revision is at least that of the record. A pause's trailer has such a ticket, so the next call is not refused. |
+| A rollback has undone a command with `key=` that was called by id alone | Such a command may run anew, so it needs a ticket from after the record's last change. That takes one read of etcd, on a handle's first call. |
 | The proxy does not read a batch's reply, and so stalls the batch | A send that blocks for 150 s ends the attempt. |
 | The proxy holds the rest of an upload | A long import or build looks for its key every 150 s, and ends if another attempt has recorded it. |
 | No key and no ticket | From level 4 the calls that could lose data are `Invalid`. The API of 0.2.0 already asks for a key. |

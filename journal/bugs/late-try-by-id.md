@@ -8,7 +8,7 @@
 
 **Cause.** A sandbox's keys go back with its state, and such a call has no generation to stop it.
 
-**Fix.** Its first try notes the sandbox's generation in etcd, under the call's key, and every try carries that (`gateway/pin.go`). This covers commands, input, signals, changes of files, updates and rollbacks, from any client. A command with `key=` is left out, as it is meant to run anew.
+**Fix.** Its first try notes the sandbox's generation in etcd, under the call's key, and every try carries that (`gateway/pin.go`). This covers commands, input, signals, changes of files, updates and rollbacks, from any client. A command with `key=` is left out, as it is meant to run anew. A [ticket](late-tries.md#tickets) guards that.
 At first that made overlapping rollbacks `SandboxLost` (EB-3), so a rollback is now noted only if it fails.
 
 **Cost.** A handle's first change takes two reads and a write of etcd, unless it came from a fork or has a generation. That was not timed.

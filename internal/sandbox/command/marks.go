@@ -35,6 +35,27 @@ func (t *Table) Harm(reason string) {
 	t.Mark([]*Mark{t.newMark(0, t.now(), reason)})
 }
 
+// Suspect is for a fault that may be harming some process right now. Until withdraw is called, it counts as Harm whenever a result leaves.
+func (t *Table) Suspect(reason string) (withdraw func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.suspicions = append(t.suspicions, &reason)
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.suspicions = slices.DeleteFunc(t.suspicions, func(other *string) bool { return other == &reason })
+	}
+}
+
+// takeHarmLocked returns the reason of a service's failure, or of a suspicion, or "".
+func (t *Table) takeHarmLocked() string {
+	reason := t.Sandbox.TakeServiceHarm()
+	if reason == "" && len(t.suspicions) > 0 {
+		return *t.suspicions[0]
+	}
+	return reason
+}
+
 // MarkHeldUp is for sessions that have had something to do since then. It marks them if a fault has kept them from it for long.
 func (t *Table) MarkHeldUp(since time.Time, sessions []uint32) {
 	if reason := t.Stalls.InterruptionSince(since); reason != "" {
@@ -107,7 +128,7 @@ func (t *Table) TellOfMarks(kind, path, key string, accepted bool) error {
 	call := hashKey(kind + " " + path)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if reason := t.Sandbox.TakeServiceHarm(); reason != "" {
+	if reason := t.takeHarmLocked(); reason != "" {
 		t.harmLocked(reason)
 	}
 	last, told := t.told[call]
@@ -132,7 +153,7 @@ func (c *command) hasTold(m *Mark) bool {
 
 // reviewHarmLocked comes before a command's result, or the table, leaves. It is Harm for a failure of ours that a program has met.
 func (t *Table) reviewHarmLocked() {
-	reason := t.Sandbox.TakeServiceHarm()
+	reason := t.takeHarmLocked()
 	if t.Sandbox.TakeDiskFailure() {
 		reason = "its host's disk failed a read or a write"
 	}

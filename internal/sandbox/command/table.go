@@ -59,6 +59,8 @@ type Table struct {
 	debt       debt
 	// earlier has the sandbox's losses that Stalls does not count, and reported those of all its losses that callers have been told.
 	earlier, reported losses
+	// suspicions has the reason of each Suspect that has not been withdrawn.
+	suspicions []*string
 	// told has when each file call was last told of marks, and is not saved.
 	told map[uint64]telling
 	// hoardedAt is when a fork was last refused while it was near its own limit, or had most of the host's threads.

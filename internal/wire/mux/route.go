@@ -3,6 +3,7 @@ package mux
 import (
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -41,6 +42,13 @@ func (r *Route) Do(req *http.Request) (*http.Response, error) {
 		go r.keep()
 	}
 	return res, err
+}
+
+// HangUp closes the connection that is open, if any, and cancels none of its calls first.
+func (r *Route) HangUp() {
+	if conn := r.conn.Load(); conn != nil {
+		conn.close(net.ErrClosed)
+	}
 }
 
 // keep opens a connection, and returns when it has ended.

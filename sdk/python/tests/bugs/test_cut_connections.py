@@ -11,7 +11,7 @@ import urllib.request
 import e2b
 import pytest
 
-from .rig import background, begin, control, expect, verdict
+from .rig import background, begin, control, expect, stopped, verdict
 
 pytestmark = pytest.mark.known
 
@@ -81,8 +81,8 @@ def test_a_request_that_a_drain_cuts_is_not_blamed_on_the_port(cluster):
     assert b"port is not open" not in asking.result(60)
 
 
-@pytest.mark.bug("CW-6", r"after a stall: (?s:.*)\[exit 1\]")
 def test_a_connection_that_its_gateway_holds_up_is_not_scored(cluster):
+    """CW-6."""
     box = cluster.start().create("base")
     command = begin(box, SERVER + "peer.sendall(b'hello'); peer.settimeout(4); peer.recv(9)")
     with box.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
@@ -93,6 +93,19 @@ def test_a_connection_that_its_gateway_holds_up_is_not_scored(cluster):
         time.sleep(6)
         os.kill(cluster.pid("gateway"), signal.SIGCONT)
         expect("after a stall", verdict(box.command(command).wait), "excused")
+
+
+def test_an_idle_connection_loses_nothing_by_a_silent_gateway(cluster):
+    """CW-6."""
+    box = cluster.start().create("base")
+    command = begin(box, SERVER + "print(peer.recv(9).decode())")
+    with box.forward(9000) as port, socket.create_connection(("127.0.0.1", port.port), 30) as connection:
+        box.exec("until grep -q ':2328 [^ ]* 01 ' /proc/net/tcp; do sleep 0.05; done; sleep 1", timeout=30)
+        with stopped(cluster.pid("gateway")):
+            time.sleep(2)
+        time.sleep(4)
+        connection.sendall(b"on time")
+        expect("after a stall", verdict(box.command(command).wait), "on time")
 
 
 @pytest.mark.bug("CI-15", "connections that worked: 256")

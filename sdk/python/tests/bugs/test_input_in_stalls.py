@@ -7,11 +7,13 @@ import subprocess
 import time
 from pathlib import Path
 
+import docker
+import e2b
 import pytest
 
 from forkyard import Interrupted
 
-from .rig import BINARY, alive, background, children, until
+from .rig import BINARY, alive, background, children, stopped, until
 
 pytestmark = pytest.mark.known
 
@@ -49,6 +51,32 @@ def test_input_that_a_silent_gateway_has_held_is_not_scored(cluster):
         with pytest.raises(Interrupted):
             waiting.result(60)
         assert cli.wait(60) == 125, cli.stderr.read()
+
+
+def test_input_of_other_clients_that_a_silent_gateway_has_held_is_not_scored(cluster):
+    """CW-5. Each command's own timer fires, and it then gets its input and goes on."""
+    cluster.start()
+    script = "echo ready; read -t 1 line || read line"
+    command = e2b.Sandbox.create().commands.run(script, background=True, stdin=True)
+    by_e2b = background(command.wait)
+    with contextlib.closing(docker.DockerClient(os.environ["FORKYARD_DOCKER_HOST"])) as engine:
+        container = engine.containers.run("base", "sleep infinity", detach=True)
+        started = engine.api.exec_create(container.id, ["bash", "-c", script], stdin=True)
+        stream = engine.api.exec_start(started, socket=True)
+        assert next(docker.utils.socket.frames_iter(stream, tty=False)) == (1, b"ready\n")
+        with stopped(cluster.pid("gateway")):
+            sending = background(command.send_stdin, "late\n")
+            stream._sock.sendall(b"late\n")
+            time.sleep(3)
+        sending.result(60)
+        with pytest.raises(e2b.SandboxException, match="input"):
+            by_e2b.result(60)
+        with contextlib.suppress(OSError):
+            stream._sock.settimeout(60)
+            while stream._sock.recv(4096):
+                pass
+        with pytest.raises(docker.errors.APIError, match="input"):
+            engine.api.exec_inspect(started)
 
 
 def test_a_command_earns_nothing_by_reading_late(yard):

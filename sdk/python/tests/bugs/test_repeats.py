@@ -15,6 +15,7 @@ import pytest
 from forkyard import (
     AlreadyExists,
     AsyncClient,
+    AsyncSandbox,
     Client,
     Interrupted,
     Invalid,
@@ -409,6 +410,19 @@ async def test_a_write_that_was_answered_as_lost_does_not_land_later(box, others
     with contextlib.suppress(SandboxLost):
         await others._transport.call("Guest/WriteFile", late)
     assert await box.read("/f") == b"confirmed"
+
+
+async def test_a_late_try_with_an_own_key_lands_in_no_rollback(box):
+    """CO-1. A new call with that key does."""
+    yard, before, script = box._client, await box.snapshot(), "echo ran >>/runs"
+    with held_requests(yard._transport) as held:
+        await AsyncSandbox(yard, box.id).exec(script, key="step")
+    await box.rollback(before)
+    for request in held:
+        await request.deliver()
+    assert (await box.exec("cat /runs")).stdout == ""
+    await AsyncSandbox(yard, box.id).exec(script, key="step")
+    assert await box.read("/runs") == b"ran\n"
 
 
 async def test_a_late_try_ends_no_pause(box):
