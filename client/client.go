@@ -49,9 +49,12 @@ type Client struct {
 	warn         warner
 	interceptors []connect.Interceptor
 
+	feeds feeds
+
 	acceptsInterrupted bool
+	uncheckedKeys      bool
 	plainHTTP          bool
-	// abandoning counts the forks that are being undone.
+	// abandoning counts the forks that are being undone or destroyed in the background.
 	abandoning atomic.Int32
 }
 
@@ -80,6 +83,11 @@ func WithRetryHook(f func(error)) Option { return func(c *Client) { c.onRetry = 
 // measured. Turn it on for interactive use and for tools. See journal/lost-time.md.
 func AcceptInterrupted() Option { return func(c *Client) { c.acceptsInterrupted = true } }
 
+// UncheckedKeys has Exec give the first result of a key, whatever command a later call with that key asks for.
+// It is off, as a key that is used twice by mistake would give a wrong result. Turn it on if all your keys are random. Hosts then
+// keep results for four minutes and not ten, and note less of each command, which was not measured. See journal/trainer-sdk.md.
+func UncheckedKeys() Option { return func(c *Client) { c.uncheckedKeys = true } }
+
 // WithInterceptor passes every try of every call through i, say to trace or record it.
 func WithInterceptor(i connect.Interceptor) Option {
 	return func(c *Client) { c.interceptors = append(c.interceptors, i) }
@@ -88,7 +96,7 @@ func WithInterceptor(i connect.Interceptor) Option {
 // New returns a client of the gateways in urls, which are separated by commas.
 // It makes no call.
 func New(urls, key string, options ...Option) (*Client, error) {
-	c := &Client{onRetry: func(error) {}, warn: logWarning}
+	c := &Client{onRetry: func(error) {}, warn: logWarning, feeds: feeds{all: map[feedKey]*feed{}}}
 	for _, option := range options {
 		option(c)
 	}

@@ -42,17 +42,36 @@ func (s *Sandbox) Run(ctx context.Context, script string) (*Result, error) {
 // Exec runs a command exactly once, and delivers each byte of its output exactly
 // once, though the stream be cut or the sandbox paused and moved meanwhile.
 // It fills in the target, but keeps a key that is given there: calling again with
-// that key finds the same command. The result holds what came before any error.
+// that key finds the same command, and is api.AlreadyExists if it asks for another. The result holds what came before any error.
 // If a fault of the cluster held the command up, the error is api.Interrupted, and the result is whole unless output had to be dropped.
 // Cancelling ctx leaves the command running.
+//
+// Result.Exit.Stalled has the time that the platform took. With MaxLostUs or MaxLostShare, a command that loses more is api.Interrupted.
+// A cluster that is too old to apply that bound gives api.Incompatible.
 func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, out Output) (*Result, error) {
-	target := s.Target()
-	target.Key = cmp.Or(req.Target.GetKey(), target.Key)
-	return s.follow(ctx, target, out, req.Background, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	result, err := s.exec(ctx, req, out)
+	if hasBound(req) { // its caller has asked to be told
+		return result, err
+	}
+	return result, s.client.unlessAccepted(err)
+}
+
+func (s *Sandbox) exec(ctx context.Context, req *api.ExecRequest, out Output) (*Result, error) {
+	target, ownKey := s.Target(), req.Target.GetKey()
+	target.Key = cmp.Or(ownKey, target.Key)
+	return s.follow(ctx, target, out, req, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		try := proto.CloneOf(req)
 		try.Target, try.StdoutOffset, try.StderrOffset, try.Begun = target, stdout, stderr, started != nil
+		try.CheckKey = req.CheckKey || ownKey != "" && !s.client.uncheckedKeys
 		return s.client.Guest.Exec(ctx, try)
 	})
+}
+
+func (c *Client) unlessAccepted(err error) error {
+	if c.acceptsInterrupted {
+		return api.Uninterrupted(err)
+	}
+	return err
 }
 
 // Attach follows a command that was started before, from the start of its output. If nobody had
@@ -68,12 +87,13 @@ func (s *Sandbox) AttachFromNow(ctx context.Context, command string, out Output)
 
 func (s *Sandbox) attach(ctx context.Context, command string, out Output, fromNow bool) (*Result, error) {
 	target := s.Target()
-	return s.follow(ctx, target, out, false, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	result, err := s.follow(ctx, target, out, &api.ExecRequest{}, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		return s.client.Guest.Attach(ctx, &api.AttachRequest{
 			Target: target, Command: command, StdoutOffset: stdout, StderrOffset: stderr,
 			FromNow: fromNow && started == nil, Begun: started != nil, Cut: started.GetCut(),
 		})
 	})
+	return result, s.client.unlessAccepted(err)
 }
 
 type execStream = connect.ServerStreamForClient[api.ExecEvent]
@@ -95,12 +115,13 @@ func (t *tap) write(p []byte) (err error) {
 	return err
 }
 
-func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, background bool,
+// follow is given the request that starts the command, or an empty one.
+func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, req *api.ExecRequest,
 	open func(stdout, stderr uint64, started *api.Started) (*execStream, error),
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
 	var started *api.Started
-	tries, cutByFault := 0, false
+	tries, cutByFault, background, bounded := 0, false, req.Background, false
 	err := s.client.retry(ctx, func(progressed func()) error {
 		tries++
 		stream, err := open(stdout.offset, stderr.offset, started)
@@ -114,6 +135,10 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 				target.Generation = e.Started.Generation
 				s.observe(e.Started.Generation)
 				result.Command, result.PID = e.Started.Command, e.Started.Pid
+				if started == nil && hasBound(req) && lacksBound(e.Started.Stalled) {
+					return api.Errorf(api.Incompatible, "command %s was started without its bound on lost time, as a gateway or host is too old for that", result.Command)
+				}
+				bounded = bounded || e.Started.Stalled != nil && e.Started.Stalled.MaxLostUs != nil
 				if started == nil && out.Started != nil {
 					out.Started(e.Started)
 				}
@@ -158,12 +183,17 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, ba
 	if exit := api.FailureOf(err).GetExit(); exit != nil {
 		result.Exit = exit
 	}
-	if result.Exit != nil && s.wasStarved(ctx, result) {
-		result.Exit.Stalled.Interrupted, result.Exit.Stalled.Reason = true, "its input was held up on the way"
-		err = api.Verdict(result.Exit, api.FailureOf(err))
+	if result.Exit == nil {
+		return result, err
 	}
-	if s.client.acceptsInterrupted {
-		err = api.Uninterrupted(err)
+	interrupted := s.reviewInput(ctx, result.Command, result.Exit)
+	if bounded && lacksBound(result.Exit.Stalled) {
+		result.Exit.Stalled = cmp.Or(result.Exit.Stalled, &api.Stalled{})
+		result.Exit.Stalled.Interrupted, result.Exit.Stalled.Reason = true, "it has lost its bound on lost time, in a save below level 4 or on an old host"
+		interrupted = true
+	}
+	if interrupted {
+		err = api.Verdict(result.Exit, api.FailureOf(err))
 	}
 	return result, err
 }
@@ -179,20 +209,6 @@ func (s *Sandbox) leave(ctx context.Context, target *api.Target, command string,
 	defer stream.Close()
 	for stream.Receive() && stream.Msg().GetStarted() == nil {
 	}
-}
-
-// Input writes to the stdin of a command started with KeepStdin or a pty, and then closes it if asked.
-func (s *Sandbox) Input(ctx context.Context, command string, data []byte, thenClose bool) error {
-	sent := time.Now()
-	s.noteInput(command, sent)
-	_, err := guestCall(ctx, s, s.client.Guest.Input, &api.InputRequest{Target: s.Target(), Command: command, Data: data, Close: thenClose})
-	kind := api.KindOf(err)
-	// A close succeeds even after the end. And the exit may have left the host just before this try interrupted the command.
-	mayHaveMissed := err == nil && thenClose || kind == api.Invalid || kind == api.Interrupted || kind == api.Unavailable && ctx.Err() == nil
-	if !mayHaveMissed || time.Since(sent) < time.Second {
-		s.noteInput(command, time.Time{})
-	}
-	return err
 }
 
 // Signal sends a signal to a command.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/forkyard/forkyard/api"
 )
@@ -26,8 +25,6 @@ type Sandbox struct {
 	// pausedIn is the generation that its last pause found.
 	pausedIn uint64
 	host     string
-	// inputSent has, by command, when input was sent that is on its way, or was slow and may have come too late.
-	inputSent map[string]time.Time
 	// These are as in api.Target.
 	impatient, passive atomic.Bool
 }

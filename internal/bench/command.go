@@ -107,7 +107,7 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 			return err
 		}
 		var retries atomic.Int64
-		yard, err := client.FromEnv(client.WithRetryHook(func(err error) {
+		yard, err := client.FromEnv(client.UncheckedKeys(), client.WithRetryHook(func(err error) {
 			if n := retries.Add(1); n&(n-1) == 0 {
 				slog.Warn("retrying", "retries", n, "err", err)
 			}

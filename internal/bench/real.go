@@ -19,7 +19,7 @@ func realCommand() *cobra.Command {
 	cmd.Flags().IntVar(&config.Group, "group", 16, "rollouts of each project")
 	cmd.Flags().StringSliceVar(&config.Projects, "projects", projects.Names(), "which to run")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		yard, err := client.FromEnv()
+		yard, err := client.FromEnv(client.UncheckedKeys())
 		if err != nil {
 			return err
 		}
