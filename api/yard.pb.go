@@ -5520,7 +5520,8 @@ type Started struct {
 	Unsent bool `protobuf:"varint,45,opt,name=unsent,proto3" json:"unsent,omitempty"`
 	// How many bytes it has had by InputRequest.offset, and one more if they have ended.
 	Fed uint64 `protobuf:"varint,60,opt,name=fed,proto3" json:"fed,omitempty"`
-	// Another call was following the command when its gateway died, before it had been sent the end, and it has not come back. A pause forgets that.
+	// Another call was following the command when its gateway died, before it had been sent the end, and it has not come back.
+	// One with from_now does not count, and a pause forgets them all.
 	FollowerCut   bool `protobuf:"varint,61,opt,name=follower_cut,json=followerCut,proto3" json:"follower_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -55,8 +55,9 @@ func (h *Host) change(ctx context.Context, target *api.Target, fn func(*instance
 	return &api.GuestResponse{Generation: generation}, err
 }
 
-// events passes a command's events on while this host may answer. awaited says that the caller only waits for its end.
-func (h *Host) events(ctx context.Context, in *instance, key string, out *connect.ServerStream[api.ExecEvent], awaited bool) (send func(*api.ExecEvent) error, end func()) {
+// events passes a command's events on while this host may answer. awaited says that the caller only waits for its end,
+// and fromNow that it does not want all the output.
+func (h *Host) events(ctx context.Context, in *instance, key string, out *connect.ServerStream[api.ExecEvent], awaited, fromNow bool) (send func(*api.ExecEvent) error, end func()) {
 	began, unfollow, noteEnd := time.Now(), func() {}, func(bool) {}
 	send = func(event *api.ExecEvent) error {
 		if started := event.GetStarted(); started != nil {
@@ -75,7 +76,7 @@ func (h *Host) events(ctx context.Context, in *instance, key string, out *connec
 	}
 	return send, func() {
 		unfollow()
-		noteEnd(ctx.Err() != nil && gatewayIsGone(ctx))
+		noteEnd(!fromNow && ctx.Err() != nil && gatewayIsGone(ctx))
 	}
 }
 
@@ -103,7 +104,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			}
 		}
 		queued := time.Since(began)
-		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, !req.KeepStdin && req.Pty == nil)
+		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, !req.KeepStdin && req.Pty == nil, false)
 		var exit *api.ExecEvent
 		err := in.Commands().Exec(ctx, req, func(event *api.ExecEvent) error {
 			if event.GetStarted() != nil {
@@ -154,7 +155,7 @@ func withoutSnapshot(end *api.Exit, err error) error {
 
 func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.ServerStream[api.ExecEvent]) error {
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
-		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, false)
+		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, false, req.FromNow)
 		defer unfollow()
 		return in.Commands().Attach(ctx, req, send)
 	})
