@@ -28,7 +28,8 @@ func cpCommand() *cobra.Command {
 		Use: "cp SOURCE DESTINATION", Short: "Copy files or directories into or out of a sandbox",
 		Long: "Copy a file or a directory into or out of a sandbox, whose side is written ID:PATH.\n" +
 			"As with cp, it goes inside the destination if that is a directory. \"-\" is stdin or stdout.\n" +
-			"A sandbox's link that could lead out of the copy is left out, with a warning.",
+			"A sandbox's link that could lead out of the copy is left out, with a warning.\n" +
+			"A copy of its root leaves /proc, /sys and /dev empty, but for /dev/shm.",
 		Example: "  forkyard cp ./repo $box:/task\n  forkyard cp $box:/task/report.xml .",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s *session, args []string) error {
@@ -195,7 +196,7 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 	dir, name := filepath.Dir(to), filepath.Base(to)
 	if local, err := os.Stat(to); err == nil && local.IsDir() || strings.HasSuffix(to, "/") {
 		// An earlier copy may have left a link of this name.
-		dir, name = to, filepath.Join(".", path.Base(from))
+		dir, name = to, filepath.Join(".", path.Join("/", path.Base(from))) // ".." goes inside it, as "." does
 	} else if info.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		dir, name = to, "."
 	}
@@ -210,10 +211,38 @@ func (c *copier) download(ctx context.Context, from, to string) error {
 		return err
 	}
 	defer root.Close()
-	if err := c.list(ctx, root, from, name, info, 0); err != nil {
-		return err
+	if err = c.list(ctx, root, from, name, info, 0); err == nil {
+		err = c.run(ctx)
 	}
-	return c.run(ctx)
+	switch top := filepath.Join(dir, name); {
+	case err == nil:
+		return nil
+	case c.topIsNew: // a part must not pass for the whole
+		return errors.Join(err, os.RemoveAll(top))
+	case info.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+		return fmt.Errorf("%s has only a part of the copy: %w", top, err)
+	}
+	return err
+}
+
+// entriesOf lists a directory. Beneath the top of a copy, those that are not on the sandbox's disk are empty, but for /dev/shm, which is.
+func (c *copier) entriesOf(ctx context.Context, remote string, depth int) ([]*api.FileInfo, error) {
+	entries, err := c.box.ListDir(ctx, remote)
+	if depth != 1 || api.KindOf(err) != api.Invalid {
+		return entries, err
+	}
+	switch path.Base(remote) {
+	case "proc", "sys":
+		return nil, nil
+	case "dev":
+		shm, err := c.box.Stat(ctx, remote+"/shm")
+		if err != nil {
+			return nil, err
+		}
+		shm.Name = "shm"
+		return []*api.FileInfo{shm}, nil
+	}
+	return nil, err
 }
 
 // list makes the directories and links at and under remote, and queues the files.
@@ -282,7 +311,7 @@ func (c *copier) list(ctx context.Context, root *os.Root, remote, local string, 
 		if err := root.MkdirAll(local, perm.Perm()|0o700); err != nil {
 			return err
 		}
-		entries, err := c.box.ListDir(ctx, remote)
+		entries, err := c.entriesOf(ctx, remote, depth)
 		if err != nil {
 			return err
 		}

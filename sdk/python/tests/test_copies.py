@@ -103,3 +103,31 @@ async def test_an_upload_is_whole_across_pauses_between_its_calls(box, tmp_path,
         await box.upload(source, "/copy")
     assert await box.download("/copy", tmp_path / "back") == []
     assert described(tmp_path / "back") == described(source)
+
+
+async def test_the_root_is_copied_without_what_is_not_on_the_disk(yard, labels, tmp_path):
+    """The image is small, but its sandbox has the same /dev, /proc and /sys as any."""
+    (tmp_path / "files/etc").mkdir(parents=True)
+    (tmp_path / "files/etc/note").write_text("noted")
+    (tmp_path / "files/top").symlink_to(".")
+    subprocess.run([BINARY, "image", "import", tmp_path / "files", "small-root"], check=True)
+    box = await yard.create("small-root", labels=labels)
+    await box.write("/dev/shm/shared", "shared")
+    (tmp_path / "2").mkdir()
+    for number, source in enumerate(["/", "/.", "/etc/..", "/top/"]):
+        subprocess.run([BINARY, "cp", f"{box.id}:{source}", copy := tmp_path / str(number)], check=True)
+        assert [(copy / name).read_text() for name in ("etc/note", "dev/shm/shared")] == ["noted", "shared"]
+    await box.download("/", tmp_path / "sdk")
+    assert described(tmp_path / "sdk").keys() == described(tmp_path / "0").keys()
+    subprocess.run([BINARY, "cp", f"{tmp_path}/0/.", f"{box.id}:/"], check=True)
+
+
+async def test_a_cp_that_fails_leaves_no_copy_that_looks_whole(box, tmp_path):
+    await box.exec("mkdir /d; echo small >/d/a; head -c 2M /dev/zero >/d/b")
+    limited = ["sh", "-c", 'trap "" XFSZ; ulimit -f 1024; exec "$@"', "-", BINARY, "cp"]
+    for source in "/d", "/d/b":
+        assert subprocess.run([*limited, f"{box.id}:{source}", tmp_path / "new"]).returncode
+        assert list(tmp_path.iterdir()) == []
+    (tmp_path / "own").write_text("own")
+    done = subprocess.run([*limited, f"{box.id}:/d/.", tmp_path], capture_output=True, text=True)
+    assert "only a part" in done.stderr and (tmp_path / "own").exists()

@@ -226,10 +226,21 @@ class _Download:
     def _remote(self, path: _Names) -> str:
         return posixpath.join(self._source, *path)
 
+    async def _list_on_disk(self, parent: _Names) -> list[FileInfo]:
+        """In a copy of the root, the directories that are not on the disk are empty, but for /dev/shm, which is."""
+        try:
+            return await self._box.listdir(self._remote(parent))
+        except Invalid:
+            if parent not in (("dev",), ("proc",), ("sys",)):
+                raise
+        if parent != ("dev",):
+            return []
+        return [dataclasses.replace(await self._box.stat(self._remote(("dev", "shm"))), name="shm")]
+
     async def _list(self, parent: _Names) -> list[FileInfo]:
         """An older host lists U+FFFD for bytes that are not UTF-8. Only a file that is so called can be asked for."""
         entries: dict[str, FileInfo] = {}
-        for entry in await self._box.listdir(self._remote(parent)):
+        for entry in await self._list_on_disk(parent):
             name = entry.name
             remote = self._remote((*parent, name))
             if name in entries or name in ("", ".", "..") or "/" in name:
