@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
 	"strings"
 
@@ -29,11 +30,17 @@ func doctorCommand() *cobra.Command {
 	// Off, as people read the output by default. Turn it on for scripts, which then need not parse text. Nothing was measured. It has no
 	// journal entry.
 	asJSON := flags.Bool("json", false, "print JSON")
-	dir := flags.String("dir", "/var/tmp", "where the trial keeps its files; best on the disk that the host will use")
+	dir := flags.String("dir", "/var/tmp", "where the trial keeps its files; best on the disk that the host will use, and need not exist yet")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (lacking error) {
+		parent, err := doctor.TrialParent(*dir)
+		if errors.Is(err, fs.ErrPermission) { // the findings say what this user lacks
+			parent = *dir
+		} else if err != nil {
+			return fmt.Errorf("--dir %s cannot hold the trial's files: %w", *dir, err)
+		}
 		out := cmd.OutOrStdout()
 		var verdicts []verdict
-		for _, f := range doctor.Diagnose(cmd.Context(), *dir) {
+		for _, f := range doctor.Diagnose(cmd.Context(), parent) {
 			switch {
 			case f.Err == nil:
 				verdicts = append(verdicts, verdict{f.Name, "ok", ""})

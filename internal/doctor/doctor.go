@@ -9,6 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
@@ -32,6 +35,25 @@ func Diagnose(ctx context.Context, dir string) []Finding {
 		return findings
 	}
 	return append(findings, trySandbox(ctx, dir))
+}
+
+// TrialParent returns the directory for Diagnose. If dir has yet to be made, that is its nearest ancestor, which is on the same disk.
+func TrialParent(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	for {
+		probe, err := os.MkdirTemp(dir, trialPrefix)
+		if err == nil {
+			return dir, os.Remove(probe)
+		}
+		_, itself := os.Lstat(dir)
+		if !errors.Is(itself, fs.ErrNotExist) {
+			return "", err
+		}
+		dir = filepath.Dir(dir)
+	}
 }
 
 func inspect() []Finding {

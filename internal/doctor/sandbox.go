@@ -27,12 +27,13 @@ const (
 	guestFile    = "/remembered"
 	// guestScript keeps its first line of input in memory and in a file. After a second line it prints both.
 	guestScript  = `read kept; echo $kept >` + guestFile + `; read second; read written <` + guestFile + `; echo $kept; echo $written`
+	trialPrefix  = "forkyard-doctor-"
 	trialTimeout = 6 * time.Minute // for an emulated machine that is short of cores
 )
 
 func trySandbox(ctx context.Context, parent string) Finding {
 	const name = "creating, snapshotting and forking a sandbox"
-	dir, err := os.MkdirTemp(parent, "forkyard-doctor-")
+	dir, err := os.MkdirTemp(parent, trialPrefix)
 	if err != nil {
 		return Finding{Name: name, Err: fmt.Errorf("%w; name a directory with --dir", err)}
 	}

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -47,11 +49,25 @@ func TestDoctorBesideARunningHost(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	out, err := c.Command(t.Context(), "doctor", "--dir", t.TempDir()).CombinedOutput()
+	parent := t.TempDir()
+	out, err := c.Command(t.Context(), "doctor", "--dir", filepath.Join(parent, "not/made/yet")).CombinedOutput()
+	if left := must(os.ReadDir(parent))(t); len(left) > 0 {
+		t.Errorf("it has left %v", left)
+	}
 	if err != nil || !strings.Contains(string(out), "ok       creating, snapshotting and forking a sandbox") {
 		t.Errorf("%v:\n%s", err, out)
 	}
 	if _, err := box.Run(t.Context(), "true"); err != nil {
 		t.Errorf("the host's own sandbox gives %v", err)
+	}
+}
+
+func TestDoctorBlamesNoMachineForAWrongDirectory(t *testing.T) {
+	binary := must(clustertest.Binary())(t)
+	for _, dir := range []string{binary, filepath.Join(binary, "beneath"), "/proc/nothing/new"} {
+		out, err := exec.CommandContext(t.Context(), binary, "doctor", "--dir", dir).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "--dir") || strings.Contains(string(out), "cannot be a host") {
+			t.Errorf("%v:\n%s", err, out)
+		}
 	}
 }
