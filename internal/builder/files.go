@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"compress/bzip2"
-	"compress/gzip"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -24,6 +23,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/moby/patternmatcher"
 	"github.com/moby/patternmatcher/ignorefile"
+
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 const (
@@ -373,6 +374,13 @@ func (e *entry) unpack(a *account) (files *Files, err error) {
 	}
 	err = e.decompress(a, func(plain io.Reader) (err error) {
 		files, err = readTar(plain, a, true)
+		if err != nil {
+			return err
+		}
+		if err = image.CheckTrailer(plain); err != nil {
+			files.Close()
+			files = nil
+		}
 		return err
 	})
 	return files, err
@@ -389,7 +397,7 @@ func (e *entry) decompress(a *account, read func(io.Reader) error) error {
 	magic, _ := raw.Peek(6) // a shorter file is no archive
 	switch {
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
-		plain, err := gzip.NewReader(raw)
+		plain, err := image.OpenGzip(raw)
 		if err != nil {
 			return nil
 		}

@@ -212,7 +212,7 @@ func openCompressed(file string) (io.ReadCloser, error) {
 	var r io.ReadCloser
 	switch {
 	case bytes.HasPrefix(magic, gzipMagic):
-		r, err = openGzip(f)
+		r, err = OpenGzip(f)
 	case bytes.Equal(magic, zstdMagic):
 		var d *zstd.Decoder
 		if d, err = zstd.NewReader(f); err == nil {
@@ -234,7 +234,8 @@ type paddedGzip struct {
 	file *bufio.Reader
 }
 
-func openGzip(f io.Reader) (io.ReadCloser, error) {
+// OpenGzip is gzip.NewReader for a file that may be padded.
+func OpenGzip(f io.Reader) (io.ReadCloser, error) {
 	file := bufio.NewReader(f)
 	r, err := gzip.NewReader(file)
 	return paddedGzip{r, file}, err

@@ -59,7 +59,7 @@ func Decompress(ctx context.Context, blob io.ReadCloser) (_ io.ReadCloser, err e
 	}}
 	switch start, _ := raw.Peek(zstd.HeaderMaxSize); { // a shorter layer is read to its error
 	case bytes.HasPrefix(start, gzipMagic):
-		plain.Reader, err = gzip.NewReader(raw)
+		plain.Reader, err = OpenGzip(raw)
 	case bytes.HasPrefix(start, zstdMagic):
 		var first zstd.Header
 		if err = first.Decode(start); first.SingleSegment {
@@ -77,6 +77,19 @@ func Decompress(ctx context.Context, blob io.ReadCloser) (_ io.ReadCloser, err e
 		return nil, errors.Join(err, plain.Close())
 	}
 	return plain, nil
+}
+
+// CheckTrailer reads what follows the last entry of an archive, as a compressed stream gives its checksum only at its end.
+func CheckTrailer(plain io.Reader) error {
+	const mostPadding = 64 << 20
+	_, err := io.CopyN(io.Discard, plain, mostPadding)
+	switch {
+	case err == nil:
+		return api.Errorf(api.Invalid, "over %d MiB follow the archive's last entry", mostPadding>>20)
+	case errors.Is(err, io.EOF), errors.Is(err, gzip.ErrHeader): // as gzip does, pass over garbage after a sound stream
+		return nil
+	}
+	return api.Errorf(api.Invalid, "the archive is damaged, or cut short: %v", err)
 }
 
 type releasing struct {

@@ -145,7 +145,7 @@ func putArchive(w http.ResponseWriter, r *http.Request, c *container) error {
 	to := client.Place{Path: dir, User: "0", KeepOwners: true}
 	keepsKinds := isOn(r, "noOverwriteDirNonDir")
 	err = c.WriteArchive(r.Context(), to, func(add client.AddFunc) error {
-		return eachEntry(plain, func(h *tar.Header, content io.Reader) error {
+		err := eachEntry(plain, func(h *tar.Header, content io.Reader) error {
 			switch h.Name = beneath(h.Name); {
 			case h.Name == ".": // Docker leaves the directory itself as it is
 				return nil
@@ -160,6 +160,10 @@ func putArchive(w http.ResponseWriter, r *http.Request, c *container) error {
 			}
 			return add(h, content)
 		})
+		if err != nil {
+			return err
+		}
+		return image.CheckTrailer(plain) // before the last piece is sent, which is all of a small archive
 	})
 	if err != nil {
 		return err

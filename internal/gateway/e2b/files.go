@@ -17,6 +17,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 const metadataHeader = "x-metadata-"
@@ -134,6 +135,9 @@ func (g *guest) receive(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if err != io.EOF { // a wrapped one is a form that was cut short
+		return err
+	}
+	if err := image.CheckTrailer(r.Body); err != nil {
 		return err
 	}
 	return reply(w, http.StatusOK, written)
