@@ -1,6 +1,6 @@
 # Through E2B, a hold of over a minute is scored
 
-**Status.** Harbor and Inspect are [refused](../e2b-refusals.md#the-flag-is-removed), with no flag to allow it. That ends this bug, and its tests through E2B are deleted. What follows is how it stood before.
+**Status.** Harbor and Inspect are [refused](../e2b-refusals.md#the-flag-is-removed), with no flag to allow it. That ends the wrong rewards. A plain caller still gets the SDK's own timeout, which is a part of CL-13: `test_e2b_does_not_call_a_long_hold_a_timeout` is expected to fail. What follows is how it stood before.
 
 **Ids:** GK-1. An independent check found it. It is **open.**
 

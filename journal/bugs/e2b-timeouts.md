@@ -19,3 +19,8 @@
 
 **Attempts to break it.** An independent check reran both first scripts, which pass. **One thing broke that had worked:** after one pause, every later `commands.connect` that timed out was called interrupted, and a framework's sandbox was destroyed for it (BK-1). After 72874aa, 47 of 48 such calls were timeouts. Why one was still interrupted, at a load of about 80, is not known.
 Another check connected with a timeout after no pause, after an earlier one, across one, and during one. Only the calls that a pause had taken time from were interrupted.
+
+## A host that is cut off in the last 1.5 s
+The gateway asked the host once, 1.5 s before the deadline, so a host that went silent after that gave `TimeoutException`. It now asks about every 80 ms, and ends the call with the plain error if a question is half a second old at the last moment.
+A shorter silence would excuse true timeouts on a busy host. A cut in the last 0.8 s is still a timeout: the command has then had all but less than the second that it may always lose.
+The test is `test_a_host_that_goes_silent_near_the_deadline_is_no_timeout`.

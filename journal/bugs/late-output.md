@@ -30,3 +30,5 @@ The tests are in `test_default_limits.py`, and failed before.
 **Attempts to break it.** An independent review broke its first form: `exec > >(sort -n)` of 11 MB and a slow `while read` loop were cut at its bounds. Filters are the answer to that (`AFilterIsWaitedFor`).
 `tee | tee`, `setsid tee`, `gzip | gunzip` and a filter that is slow to start held. In a second try a filter on a named FIFO was cut, which is now fixed, and
 `exec > >(sleep 3; cat)` gave nothing, which is fixed too.
+
+**Through E2B** the protocol has no place for `output_cut`, so the call ends with a plain error, and a rollout of verifiers with it (`test_a_cut_output_is_an_error`). The cost is the one named above: `python3 - <<EOF &` with a server in it now needs a redirection.

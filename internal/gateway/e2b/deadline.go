@@ -14,13 +14,16 @@ import (
 )
 
 // E2B's SDKs time a command themselves, so its deadline cannot stop (rule 9). They would raise a
-// timeout, which a trainer scores. So just before the deadline we ask the host what the command has
+// timeout, which a trainer scores. So just before the deadline we keep asking the host what the command has
 // lost, and end the call with another error if that is much, or if the host does not say.
 const (
 	// askAhead is how long before the deadline we ask, and abortAhead how long before it we end the call.
 	// Between the two lies more than the second for which a host may stand still without an interruption.
 	askAhead, abortAhead = 1500 * time.Millisecond, 250 * time.Millisecond
 	leastExcuse          = time.Second
+	// After its first answer the host is asked again and again, and a silence of twice abortAhead ends the call too. So a host that is cut
+	// off unnoticed takes less than leastExcuse from the command.
+	askEvery = abortAhead / 3
 	// Sharing a host excuses only if it has taken one part in sharingShare of the time. Else no long command would ever time out.
 	sharingShare = 10
 )
@@ -147,7 +150,7 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 		if brief {
 			return
 		}
-		if excuse := g.excuse(asking, f); excuse != "" {
+		if excuse := g.awaitExcuse(asking, f); excuse != "" {
 			<-asking.Done()
 			interrupt(excuse)
 		}
@@ -155,6 +158,24 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 	return guarded, func() {
 		timer.Stop()
 		end()
+	}
+}
+
+// awaitExcuse asks for an excuse until there is one, or ctx ends.
+func (g *guest) awaitExcuse(ctx context.Context, f *following) string {
+	for answered := false; ; answered = true {
+		asked := time.Now()
+		excuse := g.excuse(ctx, f)
+		if answered && ctx.Err() != nil && time.Since(asked) < 2*abortAhead { // a healthy host may need that long
+			return ""
+		} else if excuse != "" {
+			return excuse
+		}
+		select {
+		case <-ctx.Done():
+			return ""
+		case <-time.After(askEvery):
+		}
 	}
 }
 

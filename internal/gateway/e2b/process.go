@@ -144,6 +144,10 @@ func notTimeout(ctx context.Context, err error) error {
 func sendEnd(ctx context.Context, e *events, out client.Output, result *client.Result, err error) error {
 	// Our client accepts interruptions, for the sake of our own commands. The caller's may be scored.
 	failure := api.FailureOf(cmp.Or(api.Verdict(result.Exit, nil), notTimeout(ctx, err)))
+	if failure == nil && result.Exit.OutputCut { // the protocol has no place for that beside an exit code
+		return api.Errorf(api.Interrupted, "the command was interrupted: its output may be cut short, as a process that it left running "+
+			"was still passing that on. End it with `exec >&- 2>&-; wait`, or redirect the output of what is to run on")
+	}
 	if failure == nil {
 		return sendExit(e, result.Exit)
 	}

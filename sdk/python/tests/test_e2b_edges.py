@@ -6,7 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from e2b import Sandbox, SandboxState, Template
+from e2b import Sandbox, SandboxException, SandboxState, Template
 from test_e2b import fetch
 
 
@@ -46,3 +46,12 @@ def test_a_builds_id_means_one_build_while_a_tag_moves(labels):
         finally:
             done.set()
     assert [one.exception() for one in moving] == [None, None]
+
+
+def test_a_cut_output_is_an_error():
+    """CL-3."""
+    with Sandbox.create() as sandbox:
+        with pytest.raises(SandboxException, match="may be cut short") as caught:
+            sandbox.commands.run('exec > >(all=$(cat); sleep 1h; echo -n "$all"); echo written')
+        assert type(caught.value) is SandboxException
+        assert sandbox.commands.run("sleep 1h & echo begun").stdout == "begun\n"

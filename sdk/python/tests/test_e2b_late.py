@@ -10,7 +10,10 @@ from pathlib import Path
 import e2b
 import pytest
 from bugs.rig import stopped
+from hosts import daemon_of
 from relay import Relay
+
+from forkyard import Client
 
 
 def pid_of_etcd(cluster):
@@ -56,3 +59,19 @@ def test_a_gateway_that_stops_beside_a_slow_etcd_says_so(cluster, second_gateway
             time.sleep(1.5)
         with pytest.raises(e2b.SandboxException, match="was interrupted"):
             command.wait()
+
+
+def test_a_host_that_goes_silent_near_the_deadline_is_no_timeout(cluster):
+    """The gateway has asked the host 1.5 s before the deadline, and has had its answer."""
+    with e2b.Sandbox.create() as sandbox, Client() as yard:
+        daemon = daemon_of(cluster, yard.sandbox(sandbox.sandbox_id).info().host)
+        in_time = False
+        while not in_time:  # this process may be kept from a core until it is too late to stop the host
+            deadline = time.monotonic() + 4
+            command = sandbox.commands.run("sleep 99", background=True, timeout=4)
+            time.sleep(max(deadline - 1.3 - time.monotonic(), 0))
+            with stopped(daemon):
+                in_time = time.monotonic() < deadline - 1
+                with pytest.raises(e2b.SandboxException) as caught:
+                    command.wait()
+    assert "was interrupted" in str(caught.value) and not isinstance(caught.value, e2b.TimeoutException)

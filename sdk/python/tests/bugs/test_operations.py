@@ -159,6 +159,17 @@ def test_e2b_does_not_call_a_hung_gateway_a_timeout(cluster):
     expect("when its gateway hangs", got, "another")
 
 
+@pytest.mark.bug("CL-13", "after its request_timeout: TimeoutException")
+def test_e2b_does_not_call_a_long_hold_a_timeout(yard):
+    """GK-1. The SDK's default is 60 s."""
+    box = Sandbox.create()
+    yard.pause([box.sandbox_id], hold=True)
+    with pytest.raises(SandboxException) as raised:
+        box.files.exists("/", request_timeout=1)
+    got = "TimeoutException" if isinstance(raised.value, TimeoutException) else "another"
+    expect("after its request_timeout", got, "another")
+
+
 def test_an_e2b_template_keeps_the_start_command_of_its_base(yard):
     def served(template, name):
         Template.build(template, name)
