@@ -25,22 +25,22 @@ func DockerToken(key string) string {
 }
 
 // A container is a sandbox with the label DockerMark, and its main command has that tag. It starts without the main command of
-// its image, and with the label DockerFresh without any of that image's processes. An exec that may end it has the tag DockerKiller.
+// its image, and with the label DockerFresh without any of that image's processes.
 const (
-	DockerMark   = "forkyard.docker"
-	DockerFresh  = DockerMark + ".fresh"
-	DockerKiller = DockerMark + ".killer"
+	DockerMark  = "forkyard.docker"
+	DockerFresh = DockerMark + ".fresh"
 )
 
 // A note is a command that does nothing, by which a container's log shows any gateway what a client has asked for or been given.
 const (
 	SignalNote, PauseNote, UnpauseNote = ": docker kill", ": docker pause", ": docker unpause"
+	RestartNote                        = ": docker restart"
 	AttachNote, DeliveredNote          = "/dev/null/docker-attach", "/dev/null/docker-delivered"
 )
 
 // IsNote reports whether the entry is that of a note.
 func (e *LogEntry) IsNote() bool {
-	return slices.Contains([]string{SignalNote, PauseNote, UnpauseNote, AttachNote, DeliveredNote}, e.Command)
+	return slices.Contains([]string{SignalNote, PauseNote, UnpauseNote, RestartNote, AttachNote, DeliveredNote}, e.Command)
 }
 
 // Role is empty unless a container's state is read from the entry. A log never drops the latest entry of a role.

@@ -184,7 +184,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Change_Kind int32
@@ -236,7 +236,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -289,7 +289,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type Empty struct {
@@ -864,7 +864,9 @@ type Spec struct {
 	Services map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Between calls, the sandbox is saved if it has changed and its last save is this old. Zero is never.
 	// Off, for what it costs. Turn it on for rollouts that are too long to do again when a host dies. See journal/periodic-saves.md.
-	SaveEvery     *durationpb.Duration `protobuf:"bytes,141,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
+	SaveEvery *durationpb.Duration `protobuf:"bytes,141,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
+	// From level 4. A fork can add to them, and lifts none. An image has none.
+	Restrictions  *Restrictions `protobuf:"bytes,220,opt,name=restrictions,proto3" json:"restrictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +978,68 @@ func (x *Spec) GetSaveEvery() *durationpb.Duration {
 	return nil
 }
 
+func (x *Spec) GetRestrictions() *Restrictions {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+// Restrictions are privileges that each new command of a sandbox is denied. A process that was running already keeps what it had.
+type Restrictions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bit of each capability, by its number, that is not in the command's bounding set.
+	DroppedCapabilities uint64 `protobuf:"varint,1,opt,name=dropped_capabilities,json=droppedCapabilities,proto3" json:"dropped_capabilities,omitempty"`
+	// Neither a setuid bit nor a file's capabilities give the command anything.
+	NoNewPrivileges bool `protobuf:"varint,2,opt,name=no_new_privileges,json=noNewPrivileges,proto3" json:"no_new_privileges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Restrictions) Reset() {
+	*x = Restrictions{}
+	mi := &file_api_yard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restrictions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restrictions) ProtoMessage() {}
+
+func (x *Restrictions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
+func (*Restrictions) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Restrictions) GetDroppedCapabilities() uint64 {
+	if x != nil {
+		return x.DroppedCapabilities
+	}
+	return 0
+}
+
+func (x *Restrictions) GetNoNewPrivileges() bool {
+	if x != nil {
+		return x.NoNewPrivileges
+	}
+	return false
+}
+
 // A Service is an HTTP server whose requests may be sent again, so that they outlive a pause or a fork. See docs/services.md.
 type Service struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -988,7 +1052,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1064,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1077,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8}
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Service) GetUrl() string {
@@ -1050,7 +1114,7 @@ type Startup struct {
 
 func (x *Startup) Reset() {
 	*x = Startup{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1126,7 @@ func (x *Startup) String() string {
 func (*Startup) ProtoMessage() {}
 
 func (x *Startup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1139,7 @@ func (x *Startup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Startup.ProtoReflect.Descriptor instead.
 func (*Startup) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Startup) GetEntrypoint() []string {
@@ -1164,7 +1228,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1240,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1253,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1320,7 +1384,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1396,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1409,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Usage) GetParked() bool {
@@ -1442,7 +1506,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1518,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1531,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1569,7 +1633,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1645,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1658,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Image) GetName() string {
@@ -1662,7 +1726,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1738,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1751,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Target) GetSandbox() string {
@@ -1747,7 +1811,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1823,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1836,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1842,7 +1906,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1918,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1931,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -2019,7 +2083,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2095,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2108,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Graft) GetPath() string {
@@ -2112,7 +2176,7 @@ type DeleteSnapshotsRequest struct {
 
 func (x *DeleteSnapshotsRequest) Reset() {
 	*x = DeleteSnapshotsRequest{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2188,7 @@ func (x *DeleteSnapshotsRequest) String() string {
 func (*DeleteSnapshotsRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2201,7 @@ func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
@@ -2163,7 +2227,7 @@ type DeleteSnapshotsResponse struct {
 
 func (x *DeleteSnapshotsResponse) Reset() {
 	*x = DeleteSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2239,7 @@ func (x *DeleteSnapshotsResponse) String() string {
 func (*DeleteSnapshotsResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2252,7 @@ func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteSnapshotsResponse) GetMore() bool {
@@ -2214,7 +2278,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2290,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2303,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RenewRunRequest) GetName() string {
@@ -2290,7 +2354,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2366,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2379,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renewal) GetAt() *timestamppb.Timestamp {
@@ -2351,7 +2415,7 @@ type DeclareRestoreRequest struct {
 
 func (x *DeclareRestoreRequest) Reset() {
 	*x = DeclareRestoreRequest{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2427,7 @@ func (x *DeclareRestoreRequest) String() string {
 func (*DeclareRestoreRequest) ProtoMessage() {}
 
 func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2440,7 @@ func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRestoreRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeclareRestoreRequest) GetKey() string {
@@ -2402,7 +2466,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2478,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2491,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -2447,7 +2511,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2523,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2536,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -2502,7 +2566,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2578,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2591,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -2568,7 +2632,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2644,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2657,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -2620,7 +2684,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2696,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2709,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2677,7 +2741,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2753,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2766,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -2793,7 +2857,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2869,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2882,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -2950,7 +3014,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3026,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3039,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -3025,7 +3089,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3101,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3114,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Outcome) GetId() string {
@@ -3118,7 +3182,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3194,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3207,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -3190,7 +3254,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3266,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3279,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -3256,7 +3320,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3332,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3345,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -3307,7 +3371,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3383,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3396,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -3353,7 +3417,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3429,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3442,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -3428,7 +3492,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3504,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3517,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -3524,7 +3588,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3600,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3613,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -3600,7 +3664,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3676,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3689,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -3715,7 +3779,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3791,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3804,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -3795,7 +3859,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3871,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3884,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -3839,7 +3903,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3915,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3928,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -3894,7 +3958,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +3970,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +3983,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -3973,7 +4037,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4049,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4062,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4117,7 +4181,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4193,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4206,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -4161,7 +4225,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4237,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4250,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -4215,7 +4279,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4291,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4304,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HostStatus) GetName() string {
@@ -4341,7 +4405,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4353,7 +4417,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4366,7 +4430,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -4527,7 +4591,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4603,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4616,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -4579,7 +4643,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +4655,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4668,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -4633,7 +4697,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4709,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4722,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CollectRequest) GetHold() bool {
@@ -4698,7 +4762,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4710,7 +4774,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4723,7 +4787,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -4783,7 +4847,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4859,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4872,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -4844,7 +4908,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4856,7 +4920,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4869,7 +4933,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -4941,7 +5005,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4953,7 +5017,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4966,7 +5030,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -5059,7 +5123,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5071,7 +5135,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5084,7 +5148,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -5288,7 +5352,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5300,7 +5364,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5313,7 +5377,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Keep) GetHead() uint64 {
@@ -5340,7 +5404,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5416,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5429,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -5402,7 +5466,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5414,7 +5478,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5427,7 +5491,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -5529,7 +5593,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5605,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5618,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Started) GetCommand() string {
@@ -5662,7 +5726,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5674,7 +5738,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5687,7 +5751,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -5790,7 +5854,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5802,7 +5866,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5815,7 +5879,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -5863,7 +5927,7 @@ type PastLog struct {
 
 func (x *PastLog) Reset() {
 	*x = PastLog{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5875,7 +5939,7 @@ func (x *PastLog) String() string {
 func (*PastLog) ProtoMessage() {}
 
 func (x *PastLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5888,7 +5952,7 @@ func (x *PastLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
 func (*PastLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PastLog) GetSandbox() string {
@@ -5949,7 +6013,7 @@ type PastLogs struct {
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5961,7 +6025,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5974,7 +6038,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -6001,14 +6065,16 @@ type LogEntry struct {
 	StdoutSize uint64 `protobuf:"varint,8,opt,name=stdout_size,json=stdoutSize,proto3" json:"stdout_size,omitempty"`
 	StderrSize uint64 `protobuf:"varint,9,opt,name=stderr_size,json=stderrSize,proto3" json:"stderr_size,omitempty"`
 	// Its command's, if that is one of those that Docker's layer gives.
-	Tag           string `protobuf:"bytes,180,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag string `protobuf:"bytes,180,opt,name=tag,proto3" json:"tag,omitempty"`
+	// From level 4: its command's id, if that is the main command of a container which has been started again.
+	Id            string `protobuf:"bytes,220,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6020,7 +6086,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6033,7 +6099,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -6106,6 +6172,13 @@ func (x *LogEntry) GetTag() string {
 	return ""
 }
 
+func (x *LogEntry) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Stalled is the time that a command lost, by cause, in microseconds. No instant
 // counts twice. Its timeout stood still for all but own_us.
 type Stalled struct {
@@ -6143,7 +6216,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6155,7 +6228,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6168,7 +6241,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -6288,7 +6361,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6300,7 +6373,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6313,7 +6386,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -6400,7 +6473,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6412,7 +6485,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6425,7 +6498,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -6491,14 +6564,17 @@ type SignalRequest struct {
 	Signal  int32                  `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
 	// Any signal but SIGKILL reaches only the command's first process, and not its group.
 	// Off, as a script's shell would end and leave its children. Docker's layer turns it on. See journal/bugs/docker-main-process.md.
-	Alone         bool `protobuf:"varint,4,opt,name=alone,proto3" json:"alone,omitempty"`
+	Alone bool `protobuf:"varint,4,opt,name=alone,proto3" json:"alone,omitempty"`
+	// The command is a container's main one, and has ended. Instead of `signal`, every process of the sandbox is killed, unless the
+	// container has been started again. It needs level 4.
+	EndsContainer bool `protobuf:"varint,220,opt,name=ends_container,json=endsContainer,proto3" json:"ends_container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6510,7 +6586,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6523,7 +6599,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -6554,6 +6630,13 @@ func (x *SignalRequest) GetAlone() bool {
 	return false
 }
 
+func (x *SignalRequest) GetEndsContainer() bool {
+	if x != nil {
+		return x.EndsContainer
+	}
+	return false
+}
+
 type ResizeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *Target                `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -6565,7 +6648,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6660,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6673,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -6631,7 +6714,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6643,7 +6726,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +6739,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -6728,7 +6811,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6740,7 +6823,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6753,7 +6836,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -6799,7 +6882,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6811,7 +6894,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6824,7 +6907,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -6896,7 +6979,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6908,7 +6991,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6921,7 +7004,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -6971,7 +7054,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6983,7 +7066,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6996,7 +7079,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -7092,7 +7175,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7104,7 +7187,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7117,7 +7200,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -7177,7 +7260,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7189,7 +7272,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7202,7 +7285,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -7254,7 +7337,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7266,7 +7349,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7279,7 +7362,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -7340,7 +7423,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7352,7 +7435,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7365,7 +7448,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *FileInfo) GetName() string {
@@ -7455,7 +7538,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7467,7 +7550,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7480,7 +7563,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -7507,7 +7590,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7519,7 +7602,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7532,7 +7615,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -7572,7 +7655,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7584,7 +7667,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7597,7 +7680,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{82}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -7668,7 +7751,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7680,7 +7763,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7693,7 +7776,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{83}
+	return file_api_yard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -7779,7 +7862,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
-	"\x05allow\x18\x02 \x03(\tR\x05allow\"\x97\x05\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xd7\x05\n" +
 	"\x04Spec\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.forkyard.v1.LimitsR\x06limits\x12.\n" +
 	"\anetwork\x18\x02 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12,\n" +
@@ -7792,7 +7875,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\astartup\x18< \x01(\v2\x14.forkyard.v1.StartupR\astartup\x12<\n" +
 	"\bservices\x18\x8c\x01 \x03(\v2\x1f.forkyard.v1.Spec.ServicesEntryR\bservices\x129\n" +
 	"\n" +
-	"save_every\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tsaveEvery\x1a6\n" +
+	"save_every\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tsaveEvery\x12>\n" +
+	"\frestrictions\x18\xdc\x01 \x01(\v2\x19.forkyard.v1.RestrictionsR\frestrictions\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
@@ -7800,7 +7884,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\x94\x01\n" +
+	"\x10_pause_on_expiry\"m\n" +
+	"\fRestrictions\x121\n" +
+	"\x14dropped_capabilities\x18\x01 \x01(\x04R\x13droppedCapabilities\x12*\n" +
+	"\x11no_new_privileges\x18\x02 \x01(\bR\x0fnoNewPrivileges\"\x94\x01\n" +
 	"\aService\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12;\n" +
 	"\aheaders\x18\x02 \x03(\v2!.forkyard.v1.Service.HeadersEntryR\aheaders\x1a:\n" +
@@ -8306,7 +8393,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\bPastLogs\x12(\n" +
-	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xb6\x02\n" +
+	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xc7\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x124\n" +
@@ -8319,7 +8406,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"stdoutSize\x12\x1f\n" +
 	"\vstderr_size\x18\t \x01(\x04R\n" +
 	"stderrSize\x12\x11\n" +
-	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\"\xa3\x03\n" +
+	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\x12\x0f\n" +
+	"\x02id\x18\xdc\x01 \x01(\tR\x02id\"\xa3\x03\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
@@ -8356,12 +8444,13 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aheld_us\x18\x14 \x01(\x03R\x06heldUs\x12\x1e\n" +
 	"\n" +
 	"delayed_us\x18\xc8\x01 \x01(\x03R\tdelayedUsB\t\n" +
-	"\a_offset\"\x84\x01\n" +
+	"\a_offset\"\xac\x01\n" +
 	"\rSignalRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x16\n" +
 	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12\x14\n" +
-	"\x05alone\x18\x04 \x01(\bR\x05alone\"\x83\x01\n" +
+	"\x05alone\x18\x04 \x01(\bR\x05alone\x12&\n" +
+	"\x0eends_container\x18\xdc\x01 \x01(\bR\rendsContainer\"\x83\x01\n" +
 	"\rResizeRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12+\n" +
@@ -8548,7 +8637,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),              // 1: forkyard.v1.Sandbox.State
@@ -8562,336 +8651,338 @@ var file_api_yard_proto_goTypes = []any{
 	(*Limits)(nil),                  // 9: forkyard.v1.Limits
 	(*Network)(nil),                 // 10: forkyard.v1.Network
 	(*Spec)(nil),                    // 11: forkyard.v1.Spec
-	(*Service)(nil),                 // 12: forkyard.v1.Service
-	(*Startup)(nil),                 // 13: forkyard.v1.Startup
-	(*Sandbox)(nil),                 // 14: forkyard.v1.Sandbox
-	(*Usage)(nil),                   // 15: forkyard.v1.Usage
-	(*Snapshot)(nil),                // 16: forkyard.v1.Snapshot
-	(*Image)(nil),                   // 17: forkyard.v1.Image
-	(*Target)(nil),                  // 18: forkyard.v1.Target
-	(*GetRequest)(nil),              // 19: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),             // 20: forkyard.v1.ForkRequest
-	(*Graft)(nil),                   // 21: forkyard.v1.Graft
-	(*DeleteSnapshotsRequest)(nil),  // 22: forkyard.v1.DeleteSnapshotsRequest
-	(*DeleteSnapshotsResponse)(nil), // 23: forkyard.v1.DeleteSnapshotsResponse
-	(*RenewRunRequest)(nil),         // 24: forkyard.v1.RenewRunRequest
-	(*Renewal)(nil),                 // 25: forkyard.v1.Renewal
-	(*DeclareRestoreRequest)(nil),   // 26: forkyard.v1.DeclareRestoreRequest
-	(*AbandonForkRequest)(nil),      // 27: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),            // 28: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),             // 29: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),   // 30: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),   // 31: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),           // 32: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),            // 33: forkyard.v1.BatchRequest
-	(*Progress)(nil),                // 34: forkyard.v1.Progress
-	(*Outcome)(nil),                 // 35: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),     // 36: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),         // 37: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),             // 38: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),            // 39: forkyard.v1.DiffResponse
-	(*Change)(nil),                  // 40: forkyard.v1.Change
-	(*ImportImageRequest)(nil),      // 41: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),        // 42: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),       // 43: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),        // 44: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),       // 45: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 46: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),           // 47: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),          // 48: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),       // 49: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),      // 50: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),              // 51: forkyard.v1.HostStatus
-	(*Load)(nil),                    // 52: forkyard.v1.Load
-	(*EvictRequest)(nil),            // 53: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),            // 54: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),          // 55: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),         // 56: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),             // 57: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),            // 58: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),           // 59: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),             // 60: forkyard.v1.ExecRequest
-	(*Keep)(nil),                    // 61: forkyard.v1.Keep
-	(*Window)(nil),                  // 62: forkyard.v1.Window
-	(*ExecEvent)(nil),               // 63: forkyard.v1.ExecEvent
-	(*Started)(nil),                 // 64: forkyard.v1.Started
-	(*Exit)(nil),                    // 65: forkyard.v1.Exit
-	(*CommandLog)(nil),              // 66: forkyard.v1.CommandLog
-	(*PastLog)(nil),                 // 67: forkyard.v1.PastLog
-	(*PastLogs)(nil),                // 68: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 69: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 70: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 71: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 72: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 73: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 74: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 75: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 76: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),         // 77: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 78: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 79: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 80: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 81: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 82: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 83: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 84: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 85: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 86: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 87: forkyard.v1.DialResponse
-	nil,                             // 88: forkyard.v1.Spec.EnvEntry
-	nil,                             // 89: forkyard.v1.Spec.ServicesEntry
-	nil,                             // 90: forkyard.v1.Service.HeadersEntry
-	nil,                             // 91: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 92: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 93: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 94: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 95: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 96: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 97: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 98: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 99: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 100: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 101: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 102: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 103: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 104: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 105: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 106: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 107: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 108: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 109: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 110: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 111: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 112: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 113: google.protobuf.Timestamp
+	(*Restrictions)(nil),            // 12: forkyard.v1.Restrictions
+	(*Service)(nil),                 // 13: forkyard.v1.Service
+	(*Startup)(nil),                 // 14: forkyard.v1.Startup
+	(*Sandbox)(nil),                 // 15: forkyard.v1.Sandbox
+	(*Usage)(nil),                   // 16: forkyard.v1.Usage
+	(*Snapshot)(nil),                // 17: forkyard.v1.Snapshot
+	(*Image)(nil),                   // 18: forkyard.v1.Image
+	(*Target)(nil),                  // 19: forkyard.v1.Target
+	(*GetRequest)(nil),              // 20: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),             // 21: forkyard.v1.ForkRequest
+	(*Graft)(nil),                   // 22: forkyard.v1.Graft
+	(*DeleteSnapshotsRequest)(nil),  // 23: forkyard.v1.DeleteSnapshotsRequest
+	(*DeleteSnapshotsResponse)(nil), // 24: forkyard.v1.DeleteSnapshotsResponse
+	(*RenewRunRequest)(nil),         // 25: forkyard.v1.RenewRunRequest
+	(*Renewal)(nil),                 // 26: forkyard.v1.Renewal
+	(*DeclareRestoreRequest)(nil),   // 27: forkyard.v1.DeclareRestoreRequest
+	(*AbandonForkRequest)(nil),      // 28: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 29: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 30: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 31: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 32: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 33: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 34: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 35: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 36: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 37: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 38: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 39: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 40: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 41: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 42: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 43: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 44: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 45: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 46: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 47: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 48: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 49: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 50: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 51: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 52: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 53: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 54: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 55: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 56: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 57: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 58: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 59: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 60: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 61: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 62: forkyard.v1.Keep
+	(*Window)(nil),                  // 63: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 64: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 65: forkyard.v1.Started
+	(*Exit)(nil),                    // 66: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 67: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 68: forkyard.v1.PastLog
+	(*PastLogs)(nil),                // 69: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 70: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 71: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 72: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 73: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 74: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 75: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 76: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 77: forkyard.v1.ListCommandsResponse
+	(*ReadFileRequest)(nil),         // 78: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 79: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 80: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 81: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 82: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 83: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 84: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 85: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 86: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 87: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 88: forkyard.v1.DialResponse
+	nil,                             // 89: forkyard.v1.Spec.EnvEntry
+	nil,                             // 90: forkyard.v1.Spec.ServicesEntry
+	nil,                             // 91: forkyard.v1.Service.HeadersEntry
+	nil,                             // 92: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 93: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 94: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 95: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 96: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 97: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 98: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 99: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 100: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 101: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 102: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 103: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 104: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 105: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 106: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 107: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 108: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 109: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 110: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 111: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 112: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 113: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 114: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	112, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	113, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	65,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	66,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	113, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	114, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	88,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	13,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	89,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	112, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
-	90,  // 13: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
-	1,   // 14: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	11,  // 15: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	91,  // 16: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	6,   // 17: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	113, // 18: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	113, // 19: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	15,  // 20: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	112, // 21: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	11,  // 22: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	92,  // 23: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	113, // 24: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	113, // 25: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	8,   // 26: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	11,  // 27: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	113, // 28: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	17,  // 29: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
-	11,  // 30: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	93,  // 31: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	112, // 32: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	112, // 33: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	21,  // 34: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	94,  // 35: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
-	17,  // 36: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	95,  // 37: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	112, // 38: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	112, // 39: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	25,  // 40: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	113, // 41: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	113, // 42: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	113, // 43: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	14,  // 44: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 45: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	96,  // 46: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	14,  // 47: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	16,  // 48: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	18,  // 49: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	112, // 50: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 51: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	97,  // 52: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	98,  // 53: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	112, // 54: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	112, // 55: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	99,  // 56: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	100, // 57: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	35,  // 58: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 59: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 60: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	18,  // 61: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	101, // 62: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	112, // 63: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	18,  // 64: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	102, // 65: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
-	40,  // 66: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 67: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 68: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	103, // 69: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 70: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	17,  // 71: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
-	17,  // 72: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	51,  // 73: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	104, // 74: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	105, // 75: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	52,  // 76: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	70,  // 77: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
-	18,  // 78: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	106, // 79: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	112, // 80: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	62,  // 81: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	107, // 82: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	61,  // 83: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	64,  // 84: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	65,  // 85: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	70,  // 86: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	16,  // 87: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 88: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	70,  // 89: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	69,  // 90: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	108, // 91: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	113, // 92: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	66,  // 93: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	67,  // 94: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	113, // 95: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	65,  // 96: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	18,  // 97: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	18,  // 98: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	18,  // 99: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	18,  // 100: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	62,  // 101: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	109, // 102: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	75,  // 103: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	75,  // 104: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	18,  // 105: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	18,  // 106: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	110, // 107: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	18,  // 108: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 109: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	18,  // 110: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	18,  // 111: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	113, // 112: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	111, // 113: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	83,  // 114: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	83,  // 115: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	18,  // 116: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	12,  // 117: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	12,  // 118: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 119: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	27,  // 120: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	19,  // 121: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	29,  // 122: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	32,  // 123: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	33,  // 124: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	33,  // 125: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	33,  // 126: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	33,  // 127: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	36,  // 128: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	37,  // 129: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	19,  // 130: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	29,  // 131: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	19,  // 132: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	22,  // 133: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	38,  // 134: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	19,  // 135: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	29,  // 136: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	24,  // 137: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	19,  // 138: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	41,  // 139: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	42,  // 140: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	43,  // 141: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	44,  // 142: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	19,  // 143: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	45,  // 144: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	19,  // 145: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	47,  // 146: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	53,  // 147: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	54,  // 148: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	19,  // 149: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	55,  // 150: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	57,  // 151: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	26,  // 152: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	49,  // 153: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	60,  // 154: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	71,  // 155: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	72,  // 156: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	73,  // 157: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	74,  // 158: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	18,  // 159: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	77,  // 160: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	79,  // 161: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	80,  // 162: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	81,  // 163: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	81,  // 164: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	81,  // 165: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	81,  // 166: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	81,  // 167: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	82,  // 168: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	86,  // 169: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	28,  // 170: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 171: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	14,  // 172: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	30,  // 173: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	14,  // 174: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	34,  // 175: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	34,  // 176: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	34,  // 177: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	34,  // 178: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	16,  // 179: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	14,  // 180: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	16,  // 181: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	31,  // 182: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 183: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	23,  // 184: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	39,  // 185: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	66,  // 186: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	68,  // 187: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	25,  // 188: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 189: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	17,  // 190: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	17,  // 191: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	17,  // 192: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	17,  // 193: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	17,  // 194: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	46,  // 195: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 196: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	48,  // 197: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 198: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	34,  // 199: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 200: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	56,  // 201: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	58,  // 202: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 203: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	50,  // 204: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	63,  // 205: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	63,  // 206: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	59,  // 207: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	59,  // 208: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	59,  // 209: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	76,  // 210: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	78,  // 211: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	59,  // 212: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	59,  // 213: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	78,  // 214: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	84,  // 215: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	85,  // 216: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	59,  // 217: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	59,  // 218: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	59,  // 219: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	87,  // 220: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	170, // [170:221] is the sub-list for method output_type
-	119, // [119:170] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	89,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	14,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	90,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	113, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	12,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
+	91,  // 14: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	1,   // 15: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	11,  // 16: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	92,  // 17: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	6,   // 18: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	114, // 19: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	114, // 20: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	16,  // 21: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	113, // 22: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	11,  // 23: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	93,  // 24: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	114, // 25: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	114, // 26: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	8,   // 27: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	11,  // 28: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	114, // 29: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	18,  // 30: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
+	11,  // 31: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	94,  // 32: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	113, // 33: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	113, // 34: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	22,  // 35: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	95,  // 36: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	18,  // 37: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
+	96,  // 38: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	113, // 39: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	113, // 40: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	26,  // 41: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	114, // 42: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	114, // 43: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	114, // 44: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	15,  // 45: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 46: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	97,  // 47: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	15,  // 48: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	17,  // 49: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	19,  // 50: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	113, // 51: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 52: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	98,  // 53: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	99,  // 54: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	113, // 55: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	113, // 56: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	100, // 57: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	101, // 58: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	36,  // 59: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 60: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 61: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	19,  // 62: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	102, // 63: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	113, // 64: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	19,  // 65: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	103, // 66: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	41,  // 67: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 68: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 69: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	104, // 70: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 71: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	18,  // 72: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
+	18,  // 73: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	52,  // 74: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	105, // 75: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	106, // 76: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	53,  // 77: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	71,  // 78: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	19,  // 79: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	107, // 80: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	113, // 81: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	63,  // 82: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	108, // 83: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	62,  // 84: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	65,  // 85: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	66,  // 86: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	71,  // 87: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	17,  // 88: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 89: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	71,  // 90: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	70,  // 91: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	109, // 92: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	114, // 93: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	67,  // 94: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	68,  // 95: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	114, // 96: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	66,  // 97: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	19,  // 98: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	19,  // 99: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	19,  // 100: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	19,  // 101: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	63,  // 102: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	110, // 103: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	76,  // 104: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	76,  // 105: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	19,  // 106: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	19,  // 107: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	111, // 108: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	19,  // 109: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 110: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	19,  // 111: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	19,  // 112: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	114, // 113: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	112, // 114: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	84,  // 115: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	84,  // 116: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	19,  // 117: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	13,  // 118: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	13,  // 119: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	21,  // 120: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	28,  // 121: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	20,  // 122: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	30,  // 123: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	33,  // 124: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	34,  // 125: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	34,  // 126: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	34,  // 127: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	34,  // 128: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	37,  // 129: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	38,  // 130: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	20,  // 131: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	30,  // 132: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	20,  // 133: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	23,  // 134: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	39,  // 135: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	20,  // 136: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	30,  // 137: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	25,  // 138: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	20,  // 139: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	42,  // 140: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	43,  // 141: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	44,  // 142: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	45,  // 143: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	20,  // 144: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	46,  // 145: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	20,  // 146: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	48,  // 147: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	54,  // 148: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	55,  // 149: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	20,  // 150: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	56,  // 151: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	58,  // 152: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	27,  // 153: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	50,  // 154: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	61,  // 155: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	72,  // 156: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	73,  // 157: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	74,  // 158: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	75,  // 159: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	19,  // 160: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	78,  // 161: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	80,  // 162: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	81,  // 163: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	82,  // 164: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	82,  // 165: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	82,  // 166: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	82,  // 167: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	82,  // 168: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	83,  // 169: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	87,  // 170: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	29,  // 171: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 172: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	15,  // 173: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	31,  // 174: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	15,  // 175: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	35,  // 176: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	35,  // 177: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	35,  // 178: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	35,  // 179: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	17,  // 180: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	15,  // 181: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	17,  // 182: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	32,  // 183: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 184: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	24,  // 185: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	40,  // 186: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	67,  // 187: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	69,  // 188: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	26,  // 189: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 190: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	18,  // 191: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	18,  // 192: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	18,  // 193: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	18,  // 194: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	18,  // 195: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	47,  // 196: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 197: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	49,  // 198: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 199: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	35,  // 200: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 201: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	57,  // 202: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	59,  // 203: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 204: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	51,  // 205: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	64,  // 206: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	64,  // 207: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	60,  // 208: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	60,  // 209: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	60,  // 210: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	77,  // 211: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	79,  // 212: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	60,  // 213: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	60,  // 214: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	79,  // 215: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	85,  // 216: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	86,  // 217: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	60,  // 218: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	60,  // 219: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	60,  // 220: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	88,  // 221: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	171, // [171:222] is the sub-list for method output_type
+	120, // [120:171] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -8900,32 +8991,32 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[16].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[17].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[17].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[18].OneofWrappers = []any{
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[55].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[56].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[59].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[57].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[60].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
-	file_api_yard_proto_msgTypes[61].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[66].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[67].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[69].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   108,
+			NumMessages:   109,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

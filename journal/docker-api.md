@@ -41,3 +41,19 @@ SWE-bench's harness 5.0.2, unmodified, ran three hand-made instances, as its ima
 
 **The bar of 2 ms over a native `exec` is missed.** Medians of 200, in turn, at a load of over 100: 9.7 ms through our SDK, and 20.8 through docker-py's `exec_run`. That makes three requests, and three
 of its bare pings took 6.8 ms. What is ours is one call to the host, to see that the container runs.
+
+## Starting a container again
+Harnesses stop an idle container, and start it at the next request. That was refused, as a container had one main command with one id.
+
+| Option | Result |
+|---|---|
+| Let the host run the same id again | No gateway would change, but a reader that reconnects would get another run's output, and a late retry of a start would start it twice. |
+| Count the starts in a label | Labels have no compare-and-swap, and every call would read etcd. |
+| **Give each start an id that follows from the last one's entry in the log** | Chosen. Two gateways that start it at once ask for the same id, which the host runs once. |
+
+Any gateway that saw an ended container used to run `kill -9 -1` in it. With restarts, a slow one would kill the next run. So the host now does that, once for each run, and a start waits for the same key.
+Init sends the signal, as a root without `CAP_KILL` could not, and a privileged shell would be the container's own file. Both need a new host, so restarts need level 4.
+
+## Dropping privileges
+They are in the sandbox's `Spec`, which forks and resumes inherit, and the host applies them to each new process. A restore already kept each process's own. A flag on each exec would have been simpler, but a fork through our own API would have had every privilege again.
+The effective set is lowered before the `exec` too, or root could still start a program that only another user may run. A committed image carries no restriction, as in Docker, and a restricted container gets none of an image's processes.

@@ -136,6 +136,9 @@ func inherit(base, change *api.Spec) *api.Spec {
 			proto.Merge(spec, from)
 		}
 	}
+	if spec.Restrictions != nil { // merging has replaced the set
+		spec.Restrictions.DroppedCapabilities |= base.GetRestrictions().GetDroppedCapabilities()
+	}
 	maps.DeleteFunc(spec.Services, func(_ string, s *api.Service) bool { return proto.Size(s) == 0 })
 	return spec
 }

@@ -42,7 +42,7 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 		listener.Close()
 		return err
 	}
-	g.self, g.docker = self, docker.New(ctx, strict, keys)
+	g.self, g.docker = self, docker.New(ctx, strict, keys, g.ledger.Level)
 	g.builder = builder.New(self)
 	g.e2b = e2b.New(ctx, e2b.Config{Client: self, Builder: g.builder, APIKeys: keys, Options: options})
 	go func() {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // A fork takes three steps. Hosts reserve room, or refuse; one ledger call
@@ -61,6 +62,9 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 	if err := cmp.Or(checkKey(req.Key), checkSpec(req.Spec), checkLabels(req.Labels),
 		checkDuration("ttl", req.Ttl, maxTTL), checkDuration("queue", req.Queue, maxQueue)); err != nil {
 		return nil, err
+	}
+	if req.Spec.GetRestrictions() != nil && g.ledger.Level() < level.Four {
+		return nil, invalid("dropping a capability, or no-new-privileges, needs `forkyard raise-level`")
 	}
 	timing := &api.Timing{}
 	deadline := time.Now().Add(req.Queue.AsDuration())

@@ -261,7 +261,8 @@ type Image struct {
 func (i *Image) SpecToStart() *api.Spec {
 	spec := proto.CloneOf(i.Spec)
 	if spec != nil {
-		if spec.Services = nil; spec.Network != nil {
+		spec.Services, spec.Restrictions = nil, nil
+		if spec.Network != nil {
 			spec.Network = &api.Network{}
 		}
 	}

@@ -41,11 +41,9 @@ func (s forCommands) CPUTime() time.Duration { return s.Resources.CPUTime() }
 func (s forCommands) Inherited() int64 { return s.Disks.tree.DataBytes() + s.inheritedMemory }
 
 // DiskIsFull allows for a file system that refuses writes a little before its last block is used.
-func (s forCommands) DiskIsFull() bool {
-	s.mu.Lock()
-	d := s.Disks.main
-	s.mu.Unlock()
-	return d != nil && d.Used() >= diskBytes(s.limits)/100*99
+func (s forCommands) DiskIsFull() (now, ever bool) {
+	full := uint64(diskBytes(s.limits) / 100 * 99)
+	return s.DiskBytes() >= full, s.Disks.measurePeak() >= full
 }
 
 func (s forCommands) LookUpUser(name string) (files.User, error) {

@@ -15,6 +15,7 @@ import (
 // It leaves box paused, with a command that has yet to end.
 func useEverything(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
 	ctx := t.Context()
+	useDocker(t, c)
 	sh(t, box, "head -c 8M /dev/urandom >/large; echo out; echo err >&2")
 	sh(t, box, `rm -f /filled*; python3 -c '
 import os, signal

@@ -25,6 +25,8 @@ const (
 	labelMark     = api.DockerMark
 	labelName     = labelMark + ".name"
 	labelSettings = labelMark + ".settings"
+	// labelOptions has its shownOptions, if any were given.
+	labelOptions = labelMark + ".options"
 )
 
 // queueFor is how long a create waits for room. docker-py gives up after a minute.
@@ -39,7 +41,7 @@ var idBeginning = regexp.MustCompile(`^([0-9a-f]+|.{8,})$`)
 type settings struct {
 	Image, ImageID                        string
 	Tty, OpenStdin, StdinOnce, AutoRemove bool      `json:",omitzero"`
-	Init                                  bool      `json:",omitzero"`
+	Init, OwnDisk                         bool      `json:",omitzero"`
 	StopSignal                            string    `json:",omitzero"`
 	StopTimeout                           *int      `json:",omitzero"`
 	Memory                                int64     `json:",omitzero"`
@@ -53,10 +55,11 @@ type container struct {
 	*client.Sandbox
 	// record is as it was when the container was first seen.
 	record *api.Sandbox
-	// ended says that this gateway has seen to the end of its main command.
-	ended atomic.Bool
-	// delivered says that this gateway has given the CLI all of its output.
-	delivered atomic.Bool
+	// ended is the number of the last run whose end this gateway has seen to. removed says that this has also removed the container.
+	ended   atomic.Int64
+	removed atomic.Bool
+	// delivered is the number of the last run of whose output this gateway has given the CLI all.
+	delivered atomic.Int64
 }
 
 func (h *Handler) containerOf(record *api.Sandbox) *container {
@@ -215,13 +218,17 @@ func (h *Handler) fork(ctx context.Context, req createRequest, name string, imag
 	host := req.HostConfig
 	encoded, _ := json.Marshal(settings{
 		Image: req.Image, ImageID: imageID(image), Tty: req.Tty, OpenStdin: req.OpenStdin, StdinOnce: req.StdinOnce,
-		StopSignal: spec.Startup.StopSignal, StopTimeout: req.StopTimeout, Init: host.Init,
+		StopSignal: spec.Startup.StopSignal, StopTimeout: req.StopTimeout, Init: host.Init, OwnDisk: len(host.StorageOpt) > 0,
 		AutoRemove: host.AutoRemove, Memory: host.Memory, PidsLimit: host.PidsLimit, ConsoleSize: host.ConsoleSize,
 	})
 	labels := map[string]string{}
 	maps.Copy(labels, req.Labels)
 	labels[labelMark], labels[labelName], labels[labelSettings] = "1", name, string(encoded)
-	if strings.HasSuffix(image.Spec.GetImage(), afterExit) {
+	if shown, _ := json.Marshal(host.shownOptions); string(shown) != "{}" {
+		labels[labelOptions] = string(shown)
+	}
+	// An image's processes would keep the privileges that this container is denied.
+	if strings.HasSuffix(image.Spec.GetImage(), afterExit) || spec.Restrictions != nil {
 		labels[api.DockerFresh] = "1"
 	}
 	return h.yard.Create(ctx, image.Name, client.Options{Spec: spec, Labels: labels, Queue: queueFor, OnlyIf: image})
@@ -257,7 +264,7 @@ func (h *Handler) remove(w http.ResponseWriter, r *http.Request, c *container) e
 			return err
 		} else if now.running() {
 			return conflict("cannot remove container %q: container is running: stop the container before removing or force remove", "/"+c.name())
-		} else if now.printed && c.isBeingRead(r.Context()) {
+		} else if now.printed && c.isBeingRead(r.Context(), now.main) {
 			defer h.known.Invalidate(c.ID)
 			return done(w, h.removeLater(r.Context(), c))
 		}

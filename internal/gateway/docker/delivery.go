@@ -26,37 +26,40 @@ func (c *container) receipt(ctx context.Context, key, text string) error {
 }
 
 // confirmDelivery follows the last of the main command's output.
-func (c *container) confirmDelivery(ctx context.Context, s *stream) error {
+func (c *container) confirmDelivery(ctx context.Context, s *stream, of run) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
-	c.delivered.Store(true)
+	c.delivered.Store(int64(of.number))
 	return c.receipt(ctx, "", api.DeliveredNote)
 }
 
 // awaitDelivery returns once the CLI has all the output that it has asked for. If its stream is cut, it hangs up.
-func (h *Handler) awaitDelivery(ctx context.Context, c *container) error {
+func (h *Handler) awaitDelivery(ctx context.Context, c *container, of run) error {
 	return poll(ctx, func() (bool, error) {
-		_, err := h.running(ctx, c, c.mainKey()) // the log outlasts its sandbox
-		if c.delivered.Load() {
+		_, err := h.runningMain(ctx, c) // the log outlasts its sandbox
+		if c.delivered.Load() >= int64(of.number) {
 			return true, nil
 		} else if err != nil {
 			return false, err
 		}
 		log, err := h.log(ctx, c)
-		has := func(note string) bool {
-			return slices.ContainsFunc(log.GetEntries(), func(entry *api.LogEntry) bool { return entry.Command == note })
+		owed := false
+		for _, entry := range log.GetEntries() { // an earlier run may have had both notes
+			if entry.Command == api.AttachNote || entry.Command == api.DeliveredNote {
+				owed = entry.Command == api.AttachNote
+			}
 		}
-		return !has(api.AttachNote) || has(api.DeliveredNote), err
+		return !owed, err
 	})
 }
 
 // isBeingRead reports whether some gateway has yet to be sent output of the main command. docker-py's `run` removes
 // a container before it reads the stream of its log, and takes a cut stream for a whole one.
-func (c *container) isBeingRead(ctx context.Context) (unsent bool) {
+func (c *container) isBeingRead(ctx context.Context, main *api.LogEntry) (unsent bool) {
 	ctx, cancel := context.WithTimeout(ctx, receiptPatience) // a host that is silent has no more for that reader either
 	defer cancel()
-	_, _ = c.AttachFromNow(ctx, c.mainKey(), client.Output{Stdout: io.Discard, Stderr: io.Discard, Started: func(started *api.Started) {
+	_, _ = c.AttachFromNow(ctx, c.mainKey(main), client.Output{Stdout: io.Discard, Stderr: io.Discard, Started: func(started *api.Started) {
 		unsent = started.Unsent
 	}})
 	return unsent

@@ -25,6 +25,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
@@ -38,6 +39,7 @@ const (
 type Handler struct {
 	life   context.Context
 	yard   *client.Client
+	level  func() level.Level
 	tokens []string
 	seals  seals
 	routes *http.ServeMux
@@ -56,9 +58,9 @@ type Handler struct {
 }
 
 // New returns a Handler that works until ctx ends. The client must not accept interrupted commands. With no keys, everybody is let in.
-func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
+func New(ctx context.Context, yard *client.Client, keys []string, clustersLevel func() level.Level) *Handler {
 	h := &Handler{
-		life: ctx, yard: yard, seals: newSeals(keys), routes: http.NewServeMux(),
+		life: ctx, yard: yard, level: clustersLevel, seals: newSeals(keys), routes: http.NewServeMux(),
 		known:     otter.Must(&otter.Options[string, *container]{MaximumSize: 4096}),
 		sightings: otter.Must(&otter.Options[string, sighting]{MaximumSize: 65536, ExpiryCalculator: otter.ExpiryWriting[string, sighting](time.Minute)}),
 		ends:      otter.Must(&otter.Options[string, end]{MaximumSize: 65536}),
@@ -83,6 +85,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 		{"GET /containers/{id}/json", h.on(h.inspect), ""},
 		{"POST /containers/{id}/start", h.on(h.start), ""},
 		{"POST /containers/{id}/stop", h.unpausing(h.stop), "t signal"},
+		{"POST /containers/{id}/restart", h.unpausing(h.restart), "t signal"},
 		{"POST /containers/{id}/kill", h.unpausing(h.kill), "signal"},
 		{"POST /containers/{id}/wait", h.on(h.wait), "condition"},
 		{"POST /containers/{id}/pause", h.unlessPaused(h.pause), ""},
@@ -90,7 +93,7 @@ func New(ctx context.Context, yard *client.Client, keys []string) *Handler {
 		{"DELETE /containers/{id}", h.on(h.remove), "force v"},
 		{"POST /containers/{id}/attach", h.unlessPaused(h.attach), "logs stream stdin stdout stderr"},
 		{"GET /containers/{id}/logs", h.unlessPaused(h.logs), "follow stdout stderr tail"},
-		{"POST /containers/{id}/resize", h.on(resize), "h w"},
+		{"POST /containers/{id}/resize", h.on(h.resize), "h w"},
 		{"GET /containers/{id}/archive", h.unlessPaused(getArchive), "path"},
 		{"PUT /containers/{id}/archive", h.unlessPaused(putArchive), "path noOverwriteDirNonDir"},
 		{"POST /containers/{id}/exec", h.on(h.createExec), ""},

@@ -29,9 +29,13 @@ type execution struct {
 
 // running returns a command, or nil if it is not running.
 func (h *Handler) running(ctx context.Context, c *container, key string) (*api.CommandInfo, error) {
+	return h.findRunning(ctx, c, func(id string) bool { return id == key })
+}
+
+func (h *Handler) findRunning(ctx context.Context, c *container, matches func(id string) bool) (*api.CommandInfo, error) {
 	res, err := client.Call(ctx, h.yard, h.yard.Guest.ListCommands, c.Target())
 	for _, command := range res.GetCommands() {
-		if command.Command == key {
+		if matches(command.Command) {
 			return command, nil
 		}
 	}
@@ -40,17 +44,17 @@ func (h *Handler) running(ctx context.Context, c *container, key string) (*api.C
 
 var errNotRunning = conflict("the container is not running")
 
-// checkRunning also reports whether the container has outlived its main command.
-func (h *Handler) checkRunning(ctx context.Context, c *container) (outlived bool, err error) {
-	running, err := h.running(ctx, c, c.mainKey())
-	if err != nil || running != nil {
-		return false, err
+// checkRunning returns the id of the main command, and whether the container has outlived that.
+func (h *Handler) checkRunning(ctx context.Context, c *container) (key string, outlived bool, err error) {
+	key, err = h.runningMain(ctx, c)
+	if err != nil || key != "" {
+		return key, false, err
 	}
 	main, err := h.mainEntry(ctx, c)
 	if err == nil && (main == nil || main.Exit != nil) {
 		err = errNotRunning
 	}
-	return true, err
+	return c.mainKey(main), true, err
 }
 
 // unheardFault returns, once, the fault of an exec that nobody has inspected. docker-py's streams hide a reset from their readers.
@@ -81,7 +85,7 @@ func (h *Handler) createExec(w http.ResponseWriter, r *http.Request, c *containe
 	if err != nil {
 		return err
 	}
-	outlived, err := h.checkRunning(r.Context(), c)
+	_, outlived, err := h.checkRunning(r.Context(), c)
 	if err != nil {
 		return err
 	}
@@ -147,9 +151,6 @@ func (h *Handler) startExec(w http.ResponseWriter, r *http.Request, e execution)
 	req := &api.ExecRequest{
 		Target: &api.Target{Key: e.key}, Background: start.Detach, MaxOutput: anyOutput, Unlogged: given.Unlogged,
 		Argv: given.Argv, Env: given.Env, User: given.User, Workdir: given.Workdir, KeepStdin: given.KeepStdin && !start.Detach, Pty: given.Pty,
-	}
-	if strings.Contains(strings.Join(req.Argv, " "), "kill") {
-		req.Tag = api.DockerKiller
 	}
 	ctx := context.WithoutCancel(r.Context()) // the end of the client's input would cancel it
 	confirm := func() error { return nil }

@@ -23,8 +23,9 @@ const created, running, paused, exited, dead = "created", "running", "paused", "
 
 // A state is how a container is doing. One that has met a fault is dead, and its code is -1.
 type state struct {
-	status  string
-	started time.Time
+	status string
+	// main is the entry of the latest main command, if there is one.
+	main *api.LogEntry
 	end
 	oomKilled bool
 	// failure is why it could not start.
@@ -38,6 +39,17 @@ type state struct {
 }
 
 func (s state) running() bool { return s.status == running || s.status == paused }
+
+// times returns those of the latest run. One that has not come yet is zero.
+func (s state) times() (started, finished time.Time) {
+	if s.main != nil {
+		started = s.main.Started.AsTime()
+	}
+	if exit := s.main.GetExit(); exit != nil {
+		finished = started.Add(time.Duration(exit.Timing.GetRunUs()+exit.Stalled.GetPauseUs()) * time.Microsecond)
+	}
+	return started, finished
+}
 
 func (h *Handler) state(ctx context.Context, c *container) (s state, err error) {
 	record, err := c.Get(ctx)
@@ -55,9 +67,9 @@ func (h *Handler) state(ctx context.Context, c *container) (s state, err error) 
 	} else if main == nil {
 		return h.unstarted(ctx, c)
 	}
-	s = state{status: running, started: main.Started.AsTime(), oomKilled: main.Exit.GetOomKills() > 0}
+	s = state{status: running, main: main, oomKilled: main.Exit.GetOomKills() > 0}
 	if main.Exit != nil {
-		s.printed, s.removed = record.State == api.Sandbox_LIVE && main.StdoutSize+main.StderrSize > 0, isRemoved(record)
+		s.printed, s.removed = record.State == api.Sandbox_LIVE && c.runAfter(main).firstPrinted > 0, isRemoved(record)
 		if s.status, s.end = exited, c.loggedEnd(main); s.fault != nil {
 			s.status, s.code = dead, -1
 		}
@@ -84,7 +96,7 @@ func (h *Handler) unstarted(ctx context.Context, c *container) (state, error) {
 // shownState is state, but a container that has been removed, or has removed itself, is not found.
 func (h *Handler) shownState(ctx context.Context, c *container) (state, error) {
 	s, err := h.state(ctx, c)
-	if err == nil && (c.AutoRemove && c.ended.Load() || s.removed) {
+	if err == nil && (c.removed.Load() || s.removed) {
 		err = noContainer(c.name())
 	}
 	return s, err
@@ -109,7 +121,7 @@ func describeSpec(spec *api.Spec) object {
 func (h *Handler) inspect(w http.ResponseWriter, r *http.Request, c *container) error {
 	s, err := h.shownState(r.Context(), c)
 	if err == nil && s.stored { // a client may only ever poll, and its end must come
-		_, err = h.running(r.Context(), c, c.mainKey())
+		_, err = h.runningMain(r.Context(), c)
 	}
 	if err != nil {
 		return err
@@ -125,15 +137,18 @@ func (h *Handler) inspect(w http.ResponseWriter, r *http.Request, c *container) 
 	if c.record.Spec.GetNetwork().GetOpen() {
 		network = "bridge"
 	}
+	host := object{"AutoRemove": c.AutoRemove, "Memory": c.Memory, "NetworkMode": network, "LogConfig": object{"Type": "json-file"}}
+	_ = json.Unmarshal([]byte(c.record.Labels[labelOptions]), &host) // most containers have none
+	started, finished := s.times()
 	argv := c.argv()
 	return reply(w, http.StatusOK, object{
 		"Id": c.ID, "Name": "/" + c.name(), "Created": c.record.Created.AsTime(), "Image": c.ImageID, "Platform": "linux",
 		"Path": argv[0], "Args": argv[1:], "Config": config, "Mounts": []object{},
 		"State": object{
 			"Status": s.status, "Running": s.running(), "Paused": s.status == paused, "Dead": s.status == dead, "Restarting": false,
-			"OOMKilled": s.oomKilled, "ExitCode": s.code, "Error": fault, "StartedAt": s.started,
+			"OOMKilled": s.oomKilled, "ExitCode": s.code, "Error": fault, "StartedAt": started, "FinishedAt": finished,
 		},
-		"HostConfig":      object{"AutoRemove": c.AutoRemove, "Memory": c.Memory, "NetworkMode": network, "LogConfig": object{"Type": "json-file"}},
+		"HostConfig":      host,
 		"NetworkSettings": object{"Ports": object{}, "Networks": object{}},
 	})
 }

@@ -42,6 +42,21 @@ func (w untilDone) Write(p []byte) (int, error) {
 	return w.to.Write(p)
 }
 
+// copyEarlierOutput writes what the runs before main have printed. How they ended does not matter.
+func (c *container) copyEarlierOutput(ctx context.Context, main *api.LogEntry, out client.Output) error {
+	for _, earlier := range c.runOf(main).earlierOutput() {
+		res, cut, err := followWhole(ctx, c.Attach, c.keyOf(earlier), out)
+		if cut || api.KindOf(err) == api.NotFound {
+			return errOutputGone
+		} else if res.Exit == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errOutputGone = api.Errorf(api.LimitExceeded, "the beginning of the container's output is no longer kept")
+
 // copyOutput writes what the main command has printed, or what it will print, or both. Its entry is main.
 func (c *container) copyOutput(ctx context.Context, main *api.LogEntry, out client.Output, past, future bool) error {
 	future = future && main.GetExit() == nil
@@ -52,11 +67,24 @@ func (c *container) copyOutput(ctx context.Context, main *api.LogEntry, out clie
 	if !future {
 		out.Stdout, out.Stderr = countdown{out.Stdout, &stdout, &stderr}, countdown{out.Stderr, &stderr, &stdout}
 	}
-	attach, cut := c.AttachFromNow, false
+	attach := c.AttachFromNow
 	if past {
 		attach = c.Attach
 	}
-	// What is known to be a part is not sent at all, as docker-py's streams take an error for the end.
+	res, cut, err := followWhole(ctx, attach, c.mainKey(main), out)
+	switch {
+	case cut || api.KindOf(err) == api.NotFound && main.Exit != nil:
+		return errOutputGone
+	case errors.Is(err, errCaughtUp):
+		return nil
+	}
+	return c.endOf(res, err).fault
+}
+
+type attachFunc func(context.Context, string, client.Output) (*client.Result, error)
+
+// followWhole sends nothing of an output that is known to be a part, as docker-py's streams take an error for the end.
+func followWhole(ctx context.Context, attach attachFunc, key string, out client.Output) (res *client.Result, cut bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	begin := out.Started
@@ -68,14 +96,8 @@ func (c *container) copyOutput(ctx context.Context, main *api.LogEntry, out clie
 			begin(started)
 		}
 	}
-	res, err := attach(ctx, c.mainKey(), out)
-	switch {
-	case cut || api.KindOf(err) == api.NotFound && main.Exit != nil:
-		return api.Errorf(api.LimitExceeded, "the beginning of the container's output is no longer kept")
-	case errors.Is(err, errCaughtUp):
-		return nil
-	}
-	return c.endOf(res, err).fault
+	res, err = attach(ctx, key, out)
+	return res, cut, err
 }
 
 // flushed sends each write at once.
@@ -119,7 +141,12 @@ func (h *Handler) logs(w http.ResponseWriter, r *http.Request, c *container) err
 	if isOn(r, "follow") {
 		out.Started = func(*api.Started) { _, _ = to.Write(nil) }
 	}
-	err = c.copyOutput(r.Context(), main, out, tail != "0", isOn(r, "follow"))
+	if tail != "0" {
+		err = c.copyEarlierOutput(r.Context(), main, out)
+	}
+	if err == nil {
+		err = c.copyOutput(r.Context(), main, out, tail != "0", isOn(r, "follow"))
+	}
 	if err != nil && to.begun {
 		abort(w)
 	}
@@ -136,6 +163,10 @@ func (h *Handler) attach(w http.ResponseWriter, r *http.Request, c *container) e
 		return errNoHijack
 	}
 	defer h.keepForReader(c)()
+	wanted := c.runOf(main)
+	if main.GetExit() != nil && isCLI(r) && isOn(r, "stream") && !c.removed.Load() { // `docker start -a` attaches before it starts
+		wanted, main = c.runAfter(main), nil
+	}
 	owed := main == nil && isCLI(r) && isOn(r, "stream") && (isOn(r, "stdout") || isOn(r, "stderr"))
 	if owed {
 		if err := c.receipt(ctx, "", api.AttachNote); err != nil {
@@ -146,13 +177,13 @@ func (h *Handler) attach(w http.ResponseWriter, r *http.Request, c *container) e
 	open := sync.OnceValue(func() error {
 		var input func([]byte, bool) error
 		if isOn(r, "stdin") && c.OpenStdin {
-			input = c.inputOf(ctx, c.mainKey(), c.StdinOnce && !c.Tty)
+			input = c.inputOf(ctx, c.keyOf(wanted), c.StdinOnce && !c.Tty)
 		}
 		if err := s.hijack(w, r, c.Tty); err != nil {
 			return err
 		}
 		if main == nil && isOn(r, "stream") {
-			if main, err = h.awaitStart(ctx, c); err != nil {
+			if main, err = h.awaitRun(ctx, c, wanted, hasStarted); err != nil {
 				return err
 			}
 		}
@@ -165,6 +196,9 @@ func (h *Handler) attach(w http.ResponseWriter, r *http.Request, c *container) e
 	if main == nil {
 		err = open()
 	}
+	if err == nil && isOn(r, "logs") {
+		err = c.copyEarlierOutput(ctx, main, out)
+	}
 	if err == nil {
 		err = c.copyOutput(ctx, main, out, past, isOn(r, "stream"))
 	}
@@ -175,7 +209,7 @@ func (h *Handler) attach(w http.ResponseWriter, r *http.Request, c *container) e
 		return err
 	}
 	if err == nil && owed {
-		err = c.confirmDelivery(ctx, s)
+		err = c.confirmDelivery(ctx, s, wanted)
 	}
 	s.finish(err)
 	return nil

@@ -18,6 +18,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 const (
@@ -28,9 +29,6 @@ const (
 	// Docker ends no command for its output.
 	anyOutput = math.MaxInt64
 )
-
-// mainKey is the id of the container's main command.
-func (c *container) mainKey() string { return "docker-" + c.ID }
 
 // note runs in the background, as all our own commands do. Whoever hears of a command's end uses up the report of a fault.
 func (c *container) note(ctx context.Context, text string) error {
@@ -50,56 +48,99 @@ func (h *Handler) log(ctx context.Context, c *container) (*api.CommandLog, error
 	return log, err
 }
 
-// mainEntry returns the log's entry of the main command, or nil before its start. It is the first that began in this sandbox.
-// Whoever finds that it has ended ends the container.
-func (h *Handler) mainEntry(ctx context.Context, c *container) (main *api.LogEntry, err error) {
+// mainEntry returns the log's entry of the latest main command, or nil before the first start. Whoever finds that it has ended ends the container.
+func (h *Handler) mainEntry(ctx context.Context, c *container) (*api.LogEntry, error) {
 	log, err := h.log(ctx, c)
-	for _, entry := range log.GetEntries() {
-		ran := (entry.Exit != nil || entry.Error == "") && !entry.IsNote()
-		if ran && (main == nil || entry.Started.AsTime().Before(main.Started.AsTime())) {
-			main = entry
-		}
+	main := c.latestMain(log.GetEntries())
+	if main.GetExit() == nil {
+		return main, err
 	}
-	if main.GetExit() != nil && c.outlives(main, log.Entries) {
+	since := slices.DeleteFunc(log.Entries, func(entry *api.LogEntry) bool {
+		return entry == main || entry.Started.AsTime().Before(main.Started.AsTime())
+	})
+	killed := c.mayHaveBeenKilledByExec(main, since)
+	if killed && c.idles() {
 		main.Exit = nil
+		return main, nil
+	} else if killed {
+		main.Exit.Stalled = &api.Stalled{Interrupted: true, Reason: killedByExec}
 	}
-	if main.GetExit() != nil && !log.Saved && !c.ended.Load() {
-		err = h.endContainer(ctx, c)
+	number := int64(c.runOf(main).number)
+	if log.Saved || c.ended.Load() >= number {
+		return main, nil
+	}
+	if !killed { // the exec that has killed it would have run on under Docker, and its result may be scored
+		err = h.killLeftovers(ctx, c, main)
+	}
+	if err == nil && c.AutoRemove && !hasNote(since, api.RestartNote) {
+		err = h.removeItself(ctx, c)
+	}
+	if err == nil {
+		c.ended.Store(number)
 	}
 	return main, err
 }
 
+// latestMain relies on the first run's main command being the first that began in this sandbox. The later ones have ids.
+func (c *container) latestMain(log []*api.LogEntry) (main *api.LogEntry) {
+	for _, entry := range log {
+		if entry.Exit == nil && entry.Error != "" || entry.IsNote() { // it has not run
+			continue
+		}
+		later := cmp.Compare(c.runOf(entry).number, c.runOf(main).number)
+		if main == nil || later > 0 || later == 0 && entry.Started.AsTime().Before(main.Started.AsTime()) {
+			main = entry
+		}
+	}
+	return main
+}
+
+func hasNote(log []*api.LogEntry, note string) bool {
+	return slices.ContainsFunc(log, func(entry *api.LogEntry) bool { return entry.Command == note })
+}
+
+// runningMain returns the id of the main command, or "" if none is running. It fails for a lost sandbox.
+func (h *Handler) runningMain(ctx context.Context, c *container) (string, error) {
+	command, err := h.findRunning(ctx, c, func(id string) bool { return strings.HasPrefix(id, c.keyPrefix()) })
+	return command.GetCommand(), err
+}
+
 // liveEntry is mainEntry, but fails for a lost sandbox, whose log is that of its last save.
 func (h *Handler) liveEntry(ctx context.Context, c *container) (*api.LogEntry, error) {
-	if _, err := h.running(ctx, c, c.mainKey()); err != nil {
+	if _, err := h.runningMain(ctx, c); err != nil {
 		return nil, err
 	}
 	return h.mainEntry(ctx, c)
 }
 
-// endContainer ends what the main command has left running.
-func (h *Handler) endContainer(ctx context.Context, c *container) error {
+// killLeftovers ends what a main command has left running.
+func (h *Handler) killLeftovers(ctx context.Context, c *container, main *api.LogEntry) error {
+	if h.level() >= level.Four {
+		req := &api.SignalRequest{Target: c.Target(), Command: c.mainKey(main), Signal: int32(unix.SIGKILL), EndsContainer: true}
+		_, err := client.Call(ctx, h.yard, h.yard.Guest.Signal, req)
+		return err
+	}
 	if err := killCommands(ctx, h.yard, c.Sandbox, func(*api.CommandInfo) bool { return true }); err != nil {
 		return err
 	}
 	// Daemons belong to no command. An image with no shell keeps its own until it is removed.
 	killAll := &api.ExecRequest{Script: "kill -9 -1", User: "0", Workdir: "/", Unlogged: true, Background: true}
 	if res, err := c.Exec(ctx, killAll, client.Output{}); err == nil {
-		if err := h.awaitQuietly(ctx, c, res.Command); err != nil {
-			return err
-		}
+		return h.awaitQuietly(ctx, c, res.Command)
 	}
-	if c.AutoRemove {
-		record, err := c.Get(ctx)
-		if err == nil && record.Ttl == nil {
-			_, err = client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: c.Target(), Ttl: durationpb.New(afterlife)})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	c.ended.Store(true)
 	return nil
+}
+
+// removeItself leaves the sandbox only its afterlife.
+func (h *Handler) removeItself(ctx context.Context, c *container) error {
+	record, err := c.Get(ctx)
+	if err == nil && record.Ttl == nil {
+		_, err = client.Call(ctx, h.yard, h.yard.Yard.Update, &api.UpdateRequest{Target: c.Target(), Ttl: durationpb.New(afterlife)})
+	}
+	if err == nil {
+		c.removed.Store(true)
+	}
+	return err
 }
 
 // sweep finds the containers that should have removed themselves while nobody looked.
@@ -115,25 +156,6 @@ func (h *Handler) sweep() {
 			}
 		}
 	}
-}
-
-func (h *Handler) start(w http.ResponseWriter, r *http.Request, c *container) error {
-	switch main, err := h.mainEntry(r.Context(), c); {
-	case err != nil:
-		return err
-	case main.GetExit() != nil:
-		return unsupported("starting a container again")
-	case main != nil:
-		return reply(w, http.StatusNotModified, nil)
-	}
-	_, err := c.Exec(r.Context(), &api.ExecRequest{
-		Target: &api.Target{Key: c.mainKey()}, Argv: c.argv(), Tag: labelMark, Background: true, MaxOutput: anyOutput,
-		KeepStdin: c.OpenStdin, Pty: terminal(c.Tty, c.ConsoleSize),
-	}, client.Output{})
-	if err != nil && c.AutoRemove {
-		_ = c.Destroy(h.life)
-	}
-	return done(w, err)
 }
 
 // An end is how a command has ended: with an exit code, or with a fault that must not be taken for one.
@@ -163,16 +185,16 @@ func (c *container) endOf(res *client.Result, err error) end {
 	return end{fault: err}
 }
 
-// checkDefaultLimits fails if a command has met a limit that Docker does not have. No container can set its disk, so that
-// limit counts as set with its memory. Otherwise an agent could always escape its score.
+// checkDefaultLimits fails if a command has met a limit that Docker does not have. Few containers set their disk, so that
+// limit also counts as set with their memory. Otherwise an agent could always escape its score.
 func (c *container) checkDefaultLimits(exit *api.Exit) error {
 	switch {
 	case exit.OomKills > 0 && c.Memory <= 0:
 		return api.Errorf(api.OutOfMemory, "a process was killed at the default limit of memory; give the container --memory")
 	case strings.Contains(exit.Hint, "processes and threads") && c.PidsLimit <= 0 && c.record.Spec.GetLimits().GetProcesses() >= api.DefaultProcesses:
 		return api.Errorf(api.LimitExceeded, "a fork was refused at the default limit of processes; give the container --pids-limit")
-	case strings.Contains(exit.Hint, "disk is full") && c.Memory <= 0:
-		return api.Errorf(api.LimitExceeded, "the container has filled its disk, whose default limit counts as its own only with --memory")
+	case strings.Contains(exit.Hint, "full, at its limit") && c.Memory <= 0 && !c.OwnDisk:
+		return api.Errorf(api.LimitExceeded, "the container has filled its disk, whose default limit counts as its own only with --memory or --storage-opt")
 	}
 	return nil
 }
@@ -190,23 +212,37 @@ func (h *Handler) awaitQuietly(ctx context.Context, c *container, command string
 	})
 }
 
-// awaitStart returns the entry of the main command, once there is one.
-func (h *Handler) awaitStart(ctx context.Context, c *container) (main *api.LogEntry, err error) {
+// awaitRun returns the entry of a run's main command, once there is one for which ready is true.
+func (h *Handler) awaitRun(ctx context.Context, c *container, wanted run, ready func(*api.LogEntry) bool) (main *api.LogEntry, err error) {
 	err = poll(ctx, func() (bool, error) {
 		main, err = h.liveEntry(ctx, c)
-		return main != nil, err
+		if err == nil && c.runOf(main).number > wanted.number {
+			main, err = h.earlierEntry(ctx, c, wanted)
+		}
+		return main != nil && c.runOf(main) == wanted && ready(main), err
 	})
 	return main, err
 }
 
-func (h *Handler) awaitEnd(ctx context.Context, c *container) end {
-	main, err := h.awaitStart(ctx, c)
+// earlierEntry is for a run that another has followed.
+func (h *Handler) earlierEntry(ctx context.Context, c *container, wanted run) (*api.LogEntry, error) {
+	log, err := h.log(ctx, c)
+	for _, entry := range log.GetEntries() {
+		if entry.Tag == labelMark && c.runOf(entry) == wanted {
+			return entry, nil
+		}
+	}
+	return nil, cmp.Or(err, api.Errorf(api.Interrupted, "the container has been started again, and how it had ended is no longer kept"))
+}
+
+func hasStarted(*api.LogEntry) bool    { return true }
+func hasEnded(main *api.LogEntry) bool { return main.Exit != nil }
+
+func (h *Handler) awaitEnd(ctx context.Context, c *container, wanted run) end {
+	main, err := h.awaitRun(ctx, c, wanted, hasStarted)
 	if err == nil && main.Exit == nil {
-		c.await(ctx, c.mainKey())
-		err = poll(ctx, func() (bool, error) {
-			main, err = h.liveEntry(ctx, c)
-			return main.GetExit() != nil, err
-		})
+		c.await(ctx, c.keyOf(wanted))
+		main, err = h.awaitRun(ctx, c, wanted, hasEnded)
 	}
 	if err != nil {
 		return end{fault: err}
@@ -226,24 +262,29 @@ func (c *container) loggedEnd(entry *api.LogEntry) end {
 func (h *Handler) wait(w http.ResponseWriter, r *http.Request, c *container) error {
 	ctx, condition := r.Context(), r.URL.Query().Get("condition")
 	plain := condition == "" || condition == "not-running"
-	if plain {
-		now, err := h.state(ctx, c)
-		if err != nil || !now.running() || isDockerPy(r) {
-			if err == nil && now.status != created {
-				now.end = h.awaitEnd(ctx, c)
-			}
-			if err = cmp.Or(err, now.fault); err != nil {
-				return err
-			}
-			return reply(w, http.StatusOK, object{"StatusCode": now.code})
+	now, err := h.state(ctx, c)
+	if err != nil {
+		return err
+	}
+	if plain && (!now.running() || isDockerPy(r)) {
+		if now.status != created {
+			now.end = h.awaitEnd(ctx, c, c.runOf(now.main))
 		}
+		if now.fault != nil {
+			return now.fault
+		}
+		return reply(w, http.StatusOK, object{"StatusCode": now.code})
+	}
+	wanted := c.runOf(now.main)
+	if condition == "next-exit" && now.main.GetExit() != nil && !c.removed.Load() {
+		wanted = c.runAfter(now.main)
 	}
 	// The CLI starts the container, or attaches to it, once it has these headers.
 	_ = reply(w, http.StatusOK, nil)
 	_ = http.NewResponseController(w).Flush()
-	ended := h.awaitEnd(ctx, c)
+	ended := h.awaitEnd(ctx, c, wanted)
 	if ended.fault == nil && !plain && isCLI(r) {
-		ended.fault = h.awaitDelivery(ctx, c)
+		ended.fault = h.awaitDelivery(ctx, c, wanted)
 	}
 	if ended.fault == nil {
 		_ = json.NewEncoder(w).Encode(object{"StatusCode": ended.code})
@@ -261,41 +302,54 @@ func (h *Handler) wait(w http.ResponseWriter, r *http.Request, c *container) err
 
 func (h *Handler) kill(w http.ResponseWriter, r *http.Request, c *container) error {
 	signal, err := parseSignal(cmp.Or(r.URL.Query().Get("signal"), "KILL"))
-	if err == nil {
-		_, err = h.checkRunning(r.Context(), c)
-	}
 	if err != nil {
 		return err
 	}
-	return done(w, h.signalMain(r.Context(), c, signal))
+	key, _, err := h.checkRunning(r.Context(), c)
+	if err != nil {
+		return err
+	}
+	return done(w, h.signalMain(r.Context(), c, key, signal))
 }
 
-func (h *Handler) signalMain(ctx context.Context, c *container, signal int32) error {
+func (h *Handler) signalMain(ctx context.Context, c *container, key string, signal int32) error {
 	if err := c.note(ctx, api.SignalNote); err != nil {
 		return err
 	}
 	// One that an exec has ended may be forgotten by now.
-	if err := c.SignalAlone(ctx, c.mainKey(), signal); api.KindOf(err) != api.NotFound && (err != nil || signal != int32(unix.SIGKILL)) {
+	if err := c.SignalAlone(ctx, key, signal); api.KindOf(err) != api.NotFound && (err != nil || signal != int32(unix.SIGKILL)) {
 		return err
 	}
-	if err := h.awaitQuietly(ctx, c, c.mainKey()); err != nil {
+	if err := h.awaitQuietly(ctx, c, key); err != nil {
 		return err
 	}
-	return h.endContainer(ctx, c)
+	_, err := h.mainEntry(ctx, c) // which ends the container
+	return err
+}
+
+// howToStop reads the parameters of a stop or a restart.
+func (c *container) howToStop(r *http.Request) (signal int32, grace time.Duration, err error) {
+	seconds := *cmp.Or(c.StopTimeout, new(10))
+	if t := r.URL.Query().Get("t"); t != "" {
+		if seconds, err = strconv.Atoi(t); err != nil {
+			return 0, 0, api.Errorf(api.Invalid, "t must be a number of seconds")
+		}
+	}
+	if seconds < 0 {
+		seconds = math.MaxInt32
+	}
+	signal, err = parseSignal(cmp.Or(r.URL.Query().Get("signal"), c.StopSignal, "TERM"))
+	return signal, time.Duration(seconds) * time.Second, err
 }
 
 func (h *Handler) stop(w http.ResponseWriter, r *http.Request, c *container) error {
-	ctx, seconds := r.Context(), *cmp.Or(c.StopTimeout, new(10))
-	signal, err := parseSignal(cmp.Or(r.URL.Query().Get("signal"), c.StopSignal, "TERM"))
+	ctx := r.Context()
+	signal, grace, err := c.howToStop(r)
 	if err != nil {
 		return err
 	}
-	if t := r.URL.Query().Get("t"); t != "" {
-		if seconds, err = strconv.Atoi(t); err != nil {
-			return api.Errorf(api.Invalid, "t must be a number of seconds")
-		}
-	}
-	switch _, err := h.checkRunning(ctx, c); {
+	key, _, err := h.checkRunning(ctx, c)
+	switch {
 	case api.KindOf(err) == api.SandboxLost && c.AutoRemove:
 		return done(w, c.Destroy(ctx))
 	case api.KindOf(err) == api.SandboxLost || errors.Is(err, errNotRunning):
@@ -303,31 +357,32 @@ func (h *Handler) stop(w http.ResponseWriter, r *http.Request, c *container) err
 	case err != nil:
 		return err
 	}
-	if err := h.signalMain(ctx, c, signal); err != nil {
+	return done(w, h.stopMain(ctx, c, key, signal, grace))
+}
+
+func (h *Handler) stopMain(ctx context.Context, c *container, key string, signal int32, grace time.Duration) error {
+	if err := h.signalMain(ctx, c, key, signal); err != nil {
 		return err
 	}
-	if seconds < 0 {
-		seconds = math.MaxInt32
-	}
-	if err := h.awaitFor(ctx, c, time.Duration(seconds)*time.Second); err != nil {
+	if err := h.awaitFor(ctx, c, key, grace); err != nil {
 		return err
 	}
-	return done(w, h.signalMain(ctx, c, int32(unix.SIGKILL)))
+	return h.signalMain(ctx, c, key, int32(unix.SIGKILL))
 }
 
 // awaitFor returns once the main command has ended, or has had that much time. What it loses, as in a preemption, does not count.
-func (h *Handler) awaitFor(ctx context.Context, c *container, grace time.Duration) error {
+func (h *Handler) awaitFor(ctx context.Context, c *container, key string, grace time.Duration) error {
 	var began time.Time
 	var before, lost time.Duration
 	return poll(ctx, func() (bool, error) {
-		if running, err := h.running(ctx, c, c.mainKey()); running == nil || grace == 0 {
+		if running, err := h.running(ctx, c, key); running == nil || grace == 0 {
 			return true, err
 		}
 		if !began.IsZero() && time.Since(began)-lost < grace {
 			return false, nil
 		}
 		asked := time.Now()
-		total, err := c.lostByMain(ctx)
+		total, err := c.lostByMain(ctx, key)
 		if began.IsZero() {
 			began, before = time.Now(), total
 		}
@@ -337,10 +392,10 @@ func (h *Handler) awaitFor(ctx context.Context, c *container, grace time.Duratio
 }
 
 // lostByMain returns the time that the main command has lost through no fault of its own.
-func (c *container) lostByMain(ctx context.Context) (lost time.Duration, err error) {
+func (c *container) lostByMain(ctx context.Context, key string) (lost time.Duration, err error) {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
-	res, err := c.AttachFromNow(asking, c.mainKey(), client.Output{Stdout: io.Discard, Stderr: io.Discard, Leaves: true, Started: func(started *api.Started) {
+	res, err := c.AttachFromNow(asking, key, client.Output{Stdout: io.Discard, Stderr: io.Discard, Leaves: true, Started: func(started *api.Started) {
 		lost = started.Stalled.Total() - time.Duration(started.Stalled.GetOwnUs())*time.Microsecond
 		cancel()
 	}})
@@ -350,6 +405,10 @@ func (c *container) lostByMain(ctx context.Context) (lost time.Duration, err err
 	return lost, err
 }
 
-func resize(w http.ResponseWriter, r *http.Request, c *container) error {
-	return resizeExec(w, r, execution{container: c, key: c.mainKey()})
+func (h *Handler) resize(w http.ResponseWriter, r *http.Request, c *container) error {
+	key, err := h.runningMain(r.Context(), c)
+	if err != nil {
+		return err
+	}
+	return resizeExec(w, r, execution{container: c, key: cmp.Or(key, c.keyPrefix())})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -24,21 +25,42 @@ type waivedKey struct{}
 
 // decode reads a request's body into a struct. An option that is set, and has no field there, is refused by name.
 func decode(r *http.Request, into any) error {
-	var text json.RawMessage
 	var all object
-	err := json.NewDecoder(io.LimitReader(r.Body, maxJSON)).Decode(&text)
+	body := json.NewDecoder(io.LimitReader(r.Body, maxJSON))
+	body.UseNumber()
+	err := body.Decode(&all)
 	if errors.Is(err, io.EOF) {
 		return nil
-	} else if err = cmp.Or(err, json.Unmarshal(text, &all), json.Unmarshal(text, into)); err != nil {
+	}
+	waived, _ := r.Context().Value(waivedKey{}).([]string)
+	for _, name := range waived {
+		leaveOut(all, name)
+	}
+	text, _ := json.Marshal(all) // it has just been decoded
+	if err = cmp.Or(err, json.Unmarshal(text, into)); err != nil {
 		return api.Errorf(api.Invalid, "the body is not the JSON of this call, in at most %d bytes: %v", maxJSON, err)
 	}
 	_, _ = io.Copy(io.Discard, r.Body) // or its last newline would be a command's input
-	waived, _ := r.Context().Value(waivedKey{}).([]string)
-	names := slices.DeleteFunc(unknownOptions(all, reflect.TypeOf(into).Elem(), ""), func(name string) bool { return slices.Contains(waived, name) })
-	if list := strings.Join(names, ","); list != "" {
-		return unsupported(list + " (if your tasks do not need that, add /without/" + list + " to DOCKER_HOST)")
+	if list := strings.Join(unknownOptions(all, reflect.TypeOf(into).Elem(), ""), ","); list != "" {
+		return unsupportedOption(list, "")
 	}
 	return nil
+}
+
+// leaveOut removes the option with a name such as HostConfig.CapAdd.
+func leaveOut(options object, name string) {
+	outer, inner, isNested := strings.Cut(name, ".")
+	if !isNested {
+		delete(options, name)
+	} else if nested, ok := options[outer].(object); ok {
+		leaveOut(nested, inner)
+	}
+}
+
+// unsupportedOption refuses an option, or one value of it.
+func unsupportedOption(name, value string) error {
+	shown := strings.TrimSpace(fmt.Sprintf("%s %.80s", name, value))
+	return unsupported(shown + " (if your tasks do not need that, add /without/" + name + " to DOCKER_HOST)")
 }
 
 func unknownOptions(options object, known reflect.Type, path string) (names []string) {
@@ -53,14 +75,27 @@ func unknownOptions(options object, known reflect.Type, path string) (names []st
 	return names
 }
 
-// unset has the values, other than zero, that only repeat a default.
-var unset = map[string]any{
-	"HostConfig.RestartPolicy.Name": "no", "HostConfig.MemorySwappiness": -1.0, "HostConfig.LogConfig.Type": "json-file",
+// unset has the values, other than zero, that ask only for what every sandbox has.
+var unset = map[string][]any{
+	"Healthcheck.Test":              {[]any{"NONE"}},
+	"HostConfig.CgroupnsMode":       {"private"},
+	"HostConfig.CpusetMems":         {"0"},
+	"HostConfig.IpcMode":            {"private", "shareable"},
+	"HostConfig.Isolation":          {"default"},
+	"HostConfig.LogConfig.Type":     {"json-file", "local"},
+	"HostConfig.RestartPolicy.Name": {"no"},
+	"HostConfig.Runtime":            {"runc"},
 }
+
+// bounded has the options that bound a log, whose size is bounded anyway.
+var bounded = []string{"HostConfig.LogConfig.Config.max-size", "HostConfig.LogConfig.Config.max-file"}
 
 const longestUnset = 64
 
 func isSet(path string, value any) bool {
+	if slices.Contains(bounded, path) || slices.ContainsFunc(unset[path], func(same any) bool { return reflect.DeepEqual(value, same) }) {
+		return false
+	}
 	switch value := value.(type) {
 	case object:
 		if len(path) > longestUnset { // or each level would keep a copy of all the names above it
@@ -75,11 +110,14 @@ func isSet(path string, value any) bool {
 		return false
 	case []any:
 		return len(value) > 0
+	case json.Number:
+		number, _ := value.Float64() // one that is out of range is infinite
+		return number != 0
 	}
-	return value != nil && value != unset[path] && !reflect.ValueOf(value).IsZero()
+	return value != nil && !reflect.ValueOf(value).IsZero()
 }
 
-// words is a command, which may also be given as one string.
+// words is a command or another list, which may also be given as one string.
 type words []string
 
 func (w *words) UnmarshalJSON(text []byte) error {
@@ -119,26 +157,15 @@ type createRequest struct {
 	StopSignal                            string
 	StopTimeout                           *int
 	HostConfig                            hostConfig
-}
-
-type hostConfig struct {
-	NetworkMode string
-	// A sandbox always has an init.
-	AutoRemove, Init   bool
-	Memory, MemorySwap int64
-	NanoCPUs           uint64
-	PidsLimit          int32
-	ConsoleSize        [2]uint32
+	// ExposedPorts only describes the container, and publishes nothing.
+	ExposedPorts object
 }
 
 // spec returns what the request changes of its image's.
 func (c createRequest) spec(image *api.Spec) (*api.Spec, error) {
 	host := c.HostConfig
 	if !slices.Contains([]string{"", "default", "bridge", "none"}, host.NetworkMode) {
-		return nil, unsupported("HostConfig.NetworkMode " + host.NetworkMode)
-	}
-	if host.MemorySwap != 0 && host.MemorySwap != host.Memory {
-		return nil, unsupported("HostConfig.MemorySwap")
+		return nil, unsupportedOption("HostConfig.NetworkMode", host.NetworkMode)
 	}
 	startup := &api.Startup{Entrypoint: c.Entrypoint, Cmd: c.Cmd, StopSignal: cmp.Or(c.StopSignal, image.GetStartup().GetStopSignal())}
 	if len(c.Entrypoint) == 0 && len(c.Cmd) == 0 {
@@ -152,17 +179,13 @@ func (c createRequest) spec(image *api.Spec) (*api.Spec, error) {
 	if len(startup.Entrypoint)+len(startup.Cmd) == 0 {
 		return nil, api.Errorf(api.Invalid, "no command specified")
 	}
-	env, err := c.env(image.GetEnv())
+	env, envErr := c.env(image.GetEnv())
+	limits, limitsErr := host.limits(image.GetLimits())
+	restrictions, restrictionsErr := host.restrictions()
 	return &api.Spec{
-		Env: env, User: c.User, Workdir: c.WorkingDir, Startup: startup,
+		Env: env, User: c.User, Workdir: c.WorkingDir, Startup: startup, Limits: limits, Restrictions: restrictions,
 		Network: &api.Network{Open: host.NetworkMode != "none" && !c.NetworkDisabled},
-		Limits: &api.Limits{
-			// Docker's images have no limits, so a committed one passes on none below the defaults.
-			MemoryMb:  cmp.Or(uint64(max(host.Memory, 0)+1<<20-1)>>20, max(image.GetLimits().GetMemoryMb(), api.DefaultMemoryMB)),
-			Processes: cmp.Or(uint32(max(host.PidsLimit, 0)), max(image.GetLimits().GetProcesses(), api.DefaultProcesses)),
-			Cpus:      cmp.Or(uint32(min((host.NanoCPUs+1e9-1)/1e9, api.MaxCPUs+1)), max(image.GetLimits().GetCpus(), api.DefaultCPUs)),
-		},
-	}, err
+	}, cmp.Or(envErr, limitsErr, restrictionsErr)
 }
 
 func checkPlatform(r *http.Request) error {

@@ -11,7 +11,7 @@ import (
 
 func (h *Handler) pause(w http.ResponseWriter, r *http.Request, c *container) error {
 	ctx := r.Context()
-	if _, err := h.checkRunning(ctx, c); err != nil {
+	if _, _, err := h.checkRunning(ctx, c); err != nil {
 		return err
 	}
 	if err := c.note(ctx, api.PauseNote); err != nil {

@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,26 +14,22 @@ import (
 var harmlessToInit = []unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGKILL, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2}
 
 // idling matches a command that ends by only keeping its container alive.
-var idling = regexp.MustCompile(`(^|[;&\n] *|sh -l?c )(exec )?(\S*/)?(sleep \S+(; *done)?|tail -[fF] /dev/null|cat|(ba)?sh( -[il]+| --login)?)\s*$`)
+var idling = regexp.MustCompile(`(^|[;&\n] *|sh -l?c )(exec )?(\S*/)?(sleep \S+(; *done| *& *wait)?|tail -[fF] /dev/null|cat|(ba)?sh( -[il]+| --login)?)\s*$`)
 
-// outlives reports whether a container runs on without its main command, as an exec has killed that, say by `pkill sleep`.
-// The kernel does not say who sent a signal. But a command that idles sends none.
-func (c *container) outlives(main *api.LogEntry, log []*api.LogEntry) bool {
-	if c.Init || !slices.Contains(harmlessToInit, unix.Signal(main.Exit.Signal)) || main.Exit.OomKills > 0 || main.Error != "" ||
-		slices.ContainsFunc(log, func(entry *api.LogEntry) bool { return entry.Command == api.SignalNote }) {
+// idles reports whether the main command only keeps its container alive. The container then runs on without it if an exec kills it,
+// say by `pkill sleep`. Any other would be missed, so its container is dead, and nothing that follows is scored.
+func (c *container) idles() bool {
+	return idling.MatchString(strings.Join(c.argv(), " ")) || idling.MatchString(strings.Join(c.record.Spec.GetStartup().GetCmd(), " "))
+}
+
+const killedByExec = "the container's main process has died of a signal that an exec may have sent, which Docker would have withheld; " +
+	"give the container --init, or run that program from an exec"
+
+// mayHaveBeenKilledByExec takes the entries that began after main. The kernel does not say who has sent a signal, and an exec may have
+// left a job behind, so any exec counts.
+func (c *container) mayHaveBeenKilledByExec(main *api.LogEntry, since []*api.LogEntry) bool {
+	if c.Init || !slices.Contains(harmlessToInit, unix.Signal(main.Exit.Signal)) || main.Exit.OomKills > 0 || main.Error != "" {
 		return false
 	}
-	idles := idling.MatchString(strings.Join(c.argv(), " ")) || idling.MatchString(strings.Join(c.record.Spec.GetStartup().GetCmd(), " "))
-	return slices.ContainsFunc(log, func(entry *api.LogEntry) bool {
-		return entry != main && !entry.IsNote() && (idles || strings.Contains(entry.Command, "kill") && ranAt(entry, endOfEntry(main)))
-	})
-}
-
-func endOfEntry(entry *api.LogEntry) time.Time {
-	return entry.Started.AsTime().Add(time.Duration(entry.Exit.Timing.GetRunUs()+entry.Exit.Stalled.GetPauseUs()) * time.Microsecond)
-}
-
-func ranAt(entry *api.LogEntry, at time.Time) bool {
-	const slack = time.Second // the log's times leave out how long a start took
-	return entry.Started.AsTime().Before(at.Add(slack)) && (entry.Exit == nil && entry.Error == "" || entry.Exit != nil && endOfEntry(entry).After(at.Add(-slack)))
+	return !hasNote(since, api.SignalNote) && slices.ContainsFunc(since, func(entry *api.LogEntry) bool { return !entry.IsNote() })
 }

@@ -64,7 +64,7 @@ type Sandbox interface {
 	AwaitsHost() bool
 	// Inherited is the most bytes of its files and memory that it can need from the store.
 	Inherited() int64
-	DiskIsFull() bool
+	DiskIsFull() (now, ever bool)
 	// TakeDiskFailure reports whether the kernel has told a program of one since the last call.
 	TakeDiskFailure() bool
 	// TakeServiceHarm is service.Table.TakeHarm.

@@ -204,6 +204,9 @@ func (t *Table) Input(ctx context.Context, req *api.InputRequest) error {
 
 // Signal signals a command's process group. It does nothing to a command that has ended.
 func (t *Table) Signal(ctx context.Context, req *api.SignalRequest) error {
+	if req.EndsContainer {
+		return t.endContainer(ctx, req)
+	}
 	if req.Signal < 1 || req.Signal > 64 {
 		return api.Errorf(api.Invalid, "there is no signal %d", req.Signal)
 	}

@@ -144,7 +144,7 @@ func (c *CommandState) logEntry() *api.LogEntry {
 		keep = failedLogTail
 	}
 	return &api.LogEntry{
-		Command: c.Entry.Command, Sandbox: c.Entry.Sandbox, Started: c.Entry.Started, Tag: c.dockerTag(),
+		Command: c.Entry.Command, Sandbox: c.Entry.Sandbox, Started: c.Entry.Started, Tag: c.dockerTag(), Id: c.restartID(),
 		Exit: c.Exit, Error: c.Failure.GetMessage(),
 		Stdout: c.Stdout.tail(keep), StdoutSize: c.Stdout.end(),
 		Stderr: c.Stderr.tail(keep), StderrSize: c.Stderr.end(),
@@ -153,8 +153,16 @@ func (c *CommandState) logEntry() *api.LogEntry {
 
 // dockerTag returns the command's tag if that outlasts it, as a container's state depends on it.
 func (c *CommandState) dockerTag() string {
-	if tag := c.Info.GetTag(); tag == api.DockerMark || tag == api.DockerKiller {
+	if tag := c.Info.GetTag(); tag == api.DockerMark {
 		return tag
+	}
+	return ""
+}
+
+// restartID returns the command's id if it is the main one of a container's second or later start. Gateways make those only from level 4.
+func (c *CommandState) restartID() string {
+	if id := c.Info.GetCommand(); c.dockerTag() != "" && strings.HasPrefix(id, "docker-"+c.Entry.Sandbox+"-") {
+		return id
 	}
 	return ""
 }
@@ -221,8 +229,11 @@ func (t *Table) hintForLocked(c *command) string {
 	if t.forks.refused > c.refusedForks && !c.Exit.Stalled.GetInterrupted() {
 		return fmt.Sprintf("The sandbox has reached its limit of %d processes and threads. Raise it with `--processes`, or `processes=` in Python.", t.Limits.Processes)
 	}
-	if t.Sandbox.DiskIsFull() {
+	switch now, ever := t.Sandbox.DiskIsFull(); {
+	case now:
 		return fmt.Sprintf("The sandbox's disk is full, at its limit of %d MiB.", t.Limits.DiskMb)
+	case ever && t.latestMainLocked() != nil: // Docker's layer learns of it so, where others read Usage
+		return fmt.Sprintf("The sandbox's disk has been full, at its limit of %d MiB.", t.Limits.DiskMb)
 	}
 	return t.hintFor(c.CommandState)
 }

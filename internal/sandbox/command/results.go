@@ -24,6 +24,8 @@ const (
 	// which nobody is known to want up to keptUnclaimedOutput. Only the spool limits the rest.
 	keptStaleOutput     = 128 << 10
 	keptUnclaimedOutput = 32 << 20
+	// keptEarlierOutput bounds that of a container's earlier starts, together.
+	keptEarlierOutput = 8 << 20
 )
 
 func (c *command) stale(now int64) bool {
@@ -68,16 +70,16 @@ func (t *Table) keepFailedStart(id string, err error) {
 func (t *Table) tidyLocked() {
 	host, now := t.host, t.now()
 	ended := make([]*command, 0, len(t.list))
-	main := slices.IndexFunc(t.list, (*command).isMain)
-	for i, c := range slices.Backward(t.list) {
-		if c.Exit != nil && len(c.readers) == 0 && i != main {
+	main := t.latestMainLocked()
+	for _, c := range slices.Backward(t.list) {
+		if c.Exit != nil && len(c.readers) == 0 && c != main {
 			ended = append(ended, c)
 		}
 	}
 	slices.SortFunc(ended, func(a, b *command) int { return cmp.Compare(max(b.EndedNs, b.ToldNs), max(a.EndedNs, a.ToldNs)) })
 	crowded := host.results.Load()*resultBytes > host.streamMemory
 	var told, untold, forgotten int
-	var stale, unclaimedBytes, fresh uint64
+	var stale, unclaimedBytes, earlier, fresh uint64
 	for i, c := range ended {
 		count := &untold
 		if c.ToldNs != 0 {
@@ -90,6 +92,10 @@ func (t *Table) tidyLocked() {
 			c.dropOutput()
 			c.forgotten = true
 			forgotten++
+		case c.isMain() && earlier+size > keptEarlierOutput:
+			c.dropOutput()
+		case c.isMain():
+			earlier += size
 		case c.stale(now) && stale+size > keptStaleOutput:
 			c.dropOutput()
 		case unclaimed && unclaimedBytes+size > keptUnclaimedOutput:

@@ -186,6 +186,7 @@ func (t *Table) programFor(req *api.ExecRequest) (jail.Command, error) {
 	program := jail.Command{
 		Argv: req.Argv, Dir: files.Absolute(t.Spec.Workdir, req.Workdir), TTY: req.Pty != nil,
 		UID: u.UID, GID: u.GID, Groups: u.Groups, OpenFiles: uint64(t.Limits.OpenFiles),
+		DroppedCapabilities: t.Spec.GetRestrictions().GetDroppedCapabilities(), NoNewPrivileges: t.Spec.GetRestrictions().GetNoNewPrivileges(),
 	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		program.Env = append(program.Env, name+"="+env[name])

@@ -29,6 +29,9 @@ type Command struct {
 	UID, GID  uint32
 	Groups    []uint32
 	OpenFiles uint64
+	// DroppedCapabilities has the bit of each that the program can never have.
+	DroppedCapabilities uint64
+	NoNewPrivileges     bool
 	// OnStart is told the pid before OnExit can be, even if Spawn has given up
 	// waiting. It must not wait for any call on the jail.
 	OnStart func(pid int)
@@ -74,11 +77,22 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 	files := min(cmp.Or(c.OpenFiles, 4096), MaxOpenFiles())
 	t.setLimit(unix.RLIMIT_NOFILE, files, max(files, min(raisableOpenFiles, MaxOpenFiles())))
 	t.call("umask", unix.SYS_UMASK, 0o022)
+	for _, capability := range capabilities { // while it still has SETPCAP
+		if c.DroppedCapabilities>>capability&1 != 0 {
+			t.call("drop capability", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, capability)
+		}
+	}
+	if c.NoNewPrivileges {
+		t.call("no new privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
+	}
 	if c.UID != 0 || c.GID != 0 || len(c.Groups) > 0 {
 		groups, _ := binary.Append(nil, le, c.Groups) // fixed-size values always encode
 		t.call("setgroups", unix.SYS_SETGROUPS, len(c.Groups), groups)
 		t.call("setgid", unix.SYS_SETRESGID, c.GID, c.GID, c.GID)
 		t.call("setuid", unix.SYS_SETRESUID, c.UID, c.UID, c.UID)
+	}
+	if c.UID == 0 && c.DroppedCapabilities != 0 {
+		t.suspendCapabilities(c.DroppedCapabilities)
 	}
 	t.call(StepChdir, unix.SYS_CHDIR, cmp.Or(c.Dir, "/"))
 	t.call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(0), 0, 8)
@@ -101,6 +115,15 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 		return 0, err
 	}
 	return r.pid, nil
+}
+
+// suspendCapabilities keeps root from using them to enter its directory or to open its program. They stay permitted until the exec,
+// so that no program can trace a child that still has a copy of init's memory.
+func (t *table) suspendCapabilities(dropped uint64) {
+	const all = ^uint32(0)
+	// Each half is the effective, permitted and inheritable set.
+	sets, _ := binary.Append(nil, le, [2][3]uint32{{^uint32(dropped), all}, {^uint32(dropped >> 32), all}}) // fixed-size values always encode
+	t.call("suspend capabilities", unix.SYS_CAPSET, t.words(unix.LINUX_CAPABILITY_VERSION_3), sets)
 }
 
 // killStuckChild kills any child that a program keeps from its exec, until done is called.

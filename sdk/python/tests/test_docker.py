@@ -341,9 +341,10 @@ def test_a_container_that_could_not_start_has_an_exit_code(engine):
 @pytest.mark.parametrize(
     ("main", "init", "command", "status"),
     [
-        ("until [ -e /go ]; do sleep 0.05; done; kill -9 0", False, "touch /go", "exited"),
+        ("until [ -e /go ]; do sleep 0.05; done; kill -9 0", False, "touch /go", "dead"),
         ("exec sleep 1h", True, "pkill -o -x 'sh|sleep'", "exited"),
-        ("sleep 1h; echo woken", False, "pkill -x sh", "running"),
+        ("sleep 1h; echo woken", False, "pkill -x sh", "dead"),
+        ("sleep 1h & wait", False, "pkill -x sh", "running"),
     ],
 )
 def test_only_a_signal_from_an_exec_is_outlived(engine, main, init, command, status):

@@ -124,8 +124,8 @@ def test_a_shell_keeps_a_function_named_command(yard):
     expect("the function gave", shell.run("command").stdout, "mine\n")
 
 
-@pytest.mark.bug("CN-6", "after a kill from a file")
-def test_a_container_outlives_any_execs_kill(yard):
+def test_no_execs_kill_of_a_containers_server_is_scored(yard):
+    """CN-6. Under Docker it is process 1, and runs on."""
     with contextlib.closing(docker.DockerClient(os.environ["FORKYARD_DOCKER_HOST"])) as engine:
         container = engine.containers.run("base", "python3 -m http.server", detach=True)
         box = yard.sandbox(container.id)
@@ -133,4 +133,9 @@ def test_a_container_outlives_any_execs_kill(yard):
         container.exec_run("sh /tidy.sh")
         box.command(f"docker-{container.id}").wait()
         container.reload()
-        expect("after a kill from a file", container.status, "running")
+        expect("after a kill from a file", container.status, "dead")
+        for call in container.wait, lambda: container.exec_run("true"):
+            with pytest.raises(docker.errors.APIError):
+                call()
+        alone = engine.containers.run("base", "timeout -s KILL 0.1 sleep 9", detach=True)
+        expect("with no exec", alone.wait()["StatusCode"], 137)
