@@ -30,3 +30,5 @@ The stub for transfers makes a second call for the rest of the first. Level 2 ha
 
 **A wrong guess.** We had taken each of these to need a stub of its own.
 The tests are the rows `readv`, `iovecs`, `peek` and `stream` of `test_a_call_that_is_half_done_finishes_whole`, and the two whose names end in `leaves_a_reset_for_the_next`. All failed before.
+
+**Checked again.** [A later entry](limits-or-bugs.md) finds that most of the arguments here for "no cure" show only a cost, and says which are proofs.

@@ -33,7 +33,7 @@ It hid no change. It lost for what it cost, and for what it made worse:
 
 ## Checked again
 On a bare overlay on Linux 7.3, with and without `metacopy`, opening a lower file for writing changed its `ctime`. So did a `utimensat` that set the times which it already had, and `copy_file_range` from a lower file gave `EXDEV`.
-No call takes a `ctime`, and the clock that it comes from has no namespace. So the kernel's value cannot be kept, and only the hiding that lost above could show another. Both are now in the manual.
-The lost `mtime` after 4,096 other changes comes from a bound of ours, so it stays among the known issues.
+No call takes a `ctime`, and the clock that it comes from has no namespace. So the kernel's value cannot be kept, and only the hiding that lost above could show another. That it lost is [a cost, and no proof](limits-or-bugs.md), so both stay among the known issues.
+So does the lost `mtime` after 4,096 other changes, which comes from a bound of ours.
 
 **The way round** is `git update-index --refresh`, or any `git status`, before `git diff-index` or `git apply --index`; or `core.trustctime=false`.

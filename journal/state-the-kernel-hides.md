@@ -34,3 +34,5 @@ worse than any row here. Or we can **deny** the call that makes it, which needs 
 So it would break programs and change no reward. The other way round, a kill at a sandbox's own limit within 10 s of an overrun of its host is `SandboxLost`, which is explicit and never scored.
 
 **MEM-13** is an explicit error: an `mremap` of several mappings of restored memory fails with `EFAULT` and moves nothing, as on every kernel before 6.17. So is the part of TC-6 about a watch in `/proc`, which is refused by name.
+
+**Checked again.** [A later entry](limits-or-bugs.md) finds that most of the arguments here for "no cure" show only a cost, and says which are proofs.

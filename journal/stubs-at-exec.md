@@ -113,3 +113,5 @@ A program under `strace` or gdb has a tracer already. That one is stopped, and m
 A restore follows lists of robust locks on its tracer's thread there, as they may lead through `PROT_NONE`. That has no test.
 Captures and offloads read pages on other threads too, so there a written page that was `PROT_NONE` failed them with `EIO`. Such a batch is now read again by the tracer. `make stock` has its test, which was seen to fail.
 The refusal was seen by hand, with `BOOT=proc_mem.force_override=never test/stock/guest.sh`. `TestSandbox`, the tests of debuggers and freezes, and `TestStubsAtAStart` (eight times, under the race detector) passed with the probe forced to fail.
+
+**Checked again.** [A later entry](limits-or-bugs.md) finds that most of the arguments here for "no cure" show only a cost, and says which are proofs.

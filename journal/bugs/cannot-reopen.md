@@ -25,3 +25,5 @@ fail, in [test_kernel_state.py](../../sdk/python/tests/bugs/test_kernel_state.py
 only `g+x`, and the running Python. All were restored. The changed `ctime` showed, and stays.
 
 **Its ending: incurable.** The kernel makes a file a process's program only while it has an execute bit, lending one changes the `ctime`, and no call sets that. The test keeps its mark.
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

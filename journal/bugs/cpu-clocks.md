@@ -31,3 +31,5 @@ Another check ran a shell's `time` across a pause, for a child, a pipeline, a jo
 **Also expected to fail,** under `make known`: `test_times_counts_what_a_child_has_used` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).
 
 **Also expected to fail,** under `make known`: `test_a_cpu_limit_that_is_set_after_a_fork_counts_from_the_start` in [test_clocks_and_proc_mem.py](../../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

@@ -19,3 +19,5 @@ the directory is first changed, and a restore changes it if a file in it is open
 **Attempts to break it.** None, for the same reason.
 
 **Its ending: incurable.** The link count and the places are made by overlayfs in the kernel, and no call sets a `ctime`. The tests keep their marks.
+
+**Checked again.** [Only part of this is proved](../limits-or-bugs.md) to have no cure. That part is in the manual, and the rest is on the list of known issues.

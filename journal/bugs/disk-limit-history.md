@@ -23,3 +23,5 @@ No format has changed.
 **Attempts to break it.** Nobody else has tried a write with `O_DIRECT` on a full host.
 
 **Its ending: incurable on overlayfs.** No call lets user space hear of an unlink before ext4 judges the next write. So the promise is *at least* `disk_mb` of room, and the test keeps its mark.
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

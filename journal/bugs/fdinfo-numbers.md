@@ -47,3 +47,5 @@ Each but the last has a marked test in [test_rarer_forms.py](../../sdk/python/te
 | A copy shows the moment of its `open`, also after a rewind. `/proc/self/fd` calls it a memfd. **That is new.** | A live file would be a mount, which the kernel refuses for `fdinfo`, or a descriptor of lazyfs, which no capture could open again by its path. |
 | A process's own `maps` has the kernel's numbers | glibc reads it for the main thread's stack, so at each start of a Rust or Java program, and a crash handler may keep it open. A stale copy would be the worse answer. |
 | So have `smaps`, and `fdinfo`'s `ino` and watches | The same: their readers watch counters and offsets. |
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

@@ -21,3 +21,5 @@ Nothing has been tried for links: each kind of call would have to check where it
 **Attempts to break it.** An independent check closed a terminal after part of a line, also across a snapshot and a park, and `cat` ended. After a tab it still does not.
 **If the last key was taken by a raw reader, or erased the line, one close now ends two readers in a row (XC-4).** Before the fix it ended one.
 The fix stays, as the old bug was worse, and the host can only guess at the line. `test_closing_a_terminal_ends_one_reader` in the same file is expected to fail for the raw reader and for the tab.
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

@@ -26,3 +26,5 @@ After bcb64f6 all twenty held.
 
 **Also expected to fail,** under `make known`: both rows of `test_a_file_above_the_limit_on_size_can_be_opened_for_writing` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).
 With a first form of that test, whose debugger swallowed `SIGXFSZ`, the program had not ended after three minutes. Why was not looked into.
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

@@ -22,3 +22,5 @@ Expected to fail, under `make known`: `test_futex_wake_op_works_on_offloaded_mem
 **Attempts to break it.** An independent review tried `WAKE_OP` on untouched, bad and misaligned words. Each gave Linux's answer.
 
 **Also expected to fail,** under `make known`: `test_a_priority_futex_works_on_offloaded_memory` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

@@ -20,3 +20,5 @@ The page of stubs is an ordinary mapping, and `MAP_FIXED` replaces any such; sea
 **Cost.** None, as there is no fix.
 
 **Attempts to break it.** None, for the same reason.
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

@@ -34,3 +34,5 @@ bytes.
 
 **Also expected to fail,** under `make known`: both rows of `test_a_later_mapping_shows_a_write_that_was_made_under_a_debugger` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).
 A traced process cannot be stopped, and so cannot be given a new descriptor ([KN-17](first-write-hurts-readers.md)).
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

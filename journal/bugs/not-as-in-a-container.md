@@ -18,3 +18,5 @@ Shared memory could be shown from the cgroup's count, which leaves out what a re
 **Cost.** None, as there is no fix.
 
 **Attempts to break it.** None, for the same reason.
+
+**Checked again.** [Only part of this is proved](../limits-or-bugs.md) to have no cure. That part is in the manual, and the rest is on the list of known issues.

@@ -28,3 +28,5 @@ Expected to fail, under `make known`: `test_a_core_file_has_restored_memory` and
 and `pread` and `lseek` in a sparse file of 1 TiB then failed 2,200 times in 40,000 under a timer. Hence 16 TiB, and `TestMemorySurvivesSteps/far_into_a_file`. The review's cases then held.
 
 **Also expected to fail,** under `make known`: `test_a_restored_page_that_is_discarded_can_be_read_through_proc` in [test_clocks_and_proc_mem.py](../../sdk/python/tests/bugs/test_clocks_and_proc_mem.py).
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

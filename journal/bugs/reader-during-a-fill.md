@@ -24,3 +24,5 @@ The file had to be sparse, or to have had a `chmod` or a rename before.
 With that fixed, three of their four runs took 2 to 3 s, and one 38 s on a crowded machine. Our 28 runs of the same script all took under 2.5 s.
 Another mapped sparse and changed files of 48 MiB during their fill, with and without snapshots: 90 of 90 showed the new bytes, and none of 30 before the fix. It also held on a nearly full disk, under `RLIMIT_FSIZE`, with three writers and with one killed, but not for a traced writer.
 Of readers that came at random, about 2 in 100 still mapped the old bytes, those that were timed all within 25 ms of the open's return. A file that is renamed after such a reader has come fails the open with `ENOENT`, as if the rename had been first.
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

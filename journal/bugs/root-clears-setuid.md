@@ -9,3 +9,5 @@
 **Why it stays.** No mount or capability of a sandbox's own namespace changes that, and a sandbox must not be in the first. A stub could set the bit again only by a `stat` before every write, and others would see it missing meanwhile.
 
 **Test.** Expected to fail, in `make known`: `test_roots_write_keeps_the_setuid_bit` in `sdk/python/tests/bugs/test_unlike_a_container.py`.
+
+**Checked again.** [The proof holds](../limits-or-bugs.md), so this is in the manual, and no longer among the known issues.

@@ -33,3 +33,5 @@ file of 40 MiB with four names was mapped, changed in mode, renamed, and opened 
 held, every name and the mapping saw a write, and a fork agreed. A set-user-id file with two names kept its mode and `mtime`.
 
 **Also expected to fail,** under `make known`: `test_a_file_keeps_its_mtime_after_thousands_of_other_changes` in [test_rarer_forms.py](../../sdk/python/tests/bugs/test_rarer_forms.py).
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.

@@ -21,3 +21,5 @@ them fail with `EINTR` ([KN-15](answered-calls.md)). Docker's overlay answers as
 **Attempts to break it.** None, for the same reason.
 
 **Its ending: incurable.** Overlayfs answers for a lower file from the lower layer, which siblings share and which hears of no unlink. Each way round changes what ordinary programs see. The test keeps its mark.
+
+**Checked again.** This entry shows what a cure would cost, but [does not prove that there is none](../limits-or-bugs.md). So the bug is on the list of known issues.
