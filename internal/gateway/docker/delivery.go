@@ -56,13 +56,26 @@ func (h *Handler) awaitDelivery(ctx context.Context, c *container, of run) error
 
 // isBeingRead reports whether some gateway has yet to be sent output of the main command. docker-py's `run` removes
 // a container before it reads the stream of its log, and takes a cut stream for a whole one.
-func (c *container) isBeingRead(ctx context.Context, main *api.LogEntry) (unsent bool) {
-	ctx, cancel := context.WithTimeout(ctx, receiptPatience) // a host that is silent has no more for that reader either
+func (c *container) isBeingRead(ctx context.Context, main *api.LogEntry) bool {
+	return c.readersOf(ctx, c.mainKey(main)).GetUnsent()
+}
+
+// checkFollowers fails if a gateway has died while it was sending a run's output. docker-py's `run` takes that stream for a whole one,
+// and only its wait, which may reach another gateway, can tell it otherwise.
+func (c *container) checkFollowers(ctx context.Context, of run) error {
+	if c.readersOf(ctx, c.keyOf(of)).GetFollowerCut() {
+		return api.Errorf(api.Interrupted, "the container's output may be cut, as a gateway that was sending it has died; "+
+			"an inspection has its exit code, and its log can be read again")
+	}
+	return nil
+}
+
+// readersOf returns what the host says of the readers of a command that has ended, or nil.
+func (c *container) readersOf(ctx context.Context, key string) (readers *api.Started) {
+	ctx, cancel := context.WithTimeout(ctx, receiptPatience) // a host that is silent has no more for them either
 	defer cancel()
-	_, _ = c.AttachFromNow(ctx, c.mainKey(main), client.Output{Stdout: io.Discard, Stderr: io.Discard, Started: func(started *api.Started) {
-		unsent = started.Unsent
-	}})
-	return unsent
+	_, _ = c.AttachFromNow(ctx, key, client.Output{Stdout: io.Discard, Stderr: io.Discard, Started: func(started *api.Started) { readers = started }})
+	return readers
 }
 
 // removeLater leaves a sandbox that is no container any more, and has only its afterlife.

@@ -270,6 +270,9 @@ func (h *Handler) wait(w http.ResponseWriter, r *http.Request, c *container) err
 		if now.status != created {
 			now.end = h.awaitEnd(ctx, c, c.runOf(now.main))
 		}
+		if now.status != created && now.fault == nil && isDockerPy(r) {
+			now.fault = c.checkFollowers(ctx, c.runOf(now.main))
+		}
 		if now.fault != nil {
 			return now.fault
 		}

@@ -1,12 +1,18 @@
 """Docker's clients with other workers, slow readers, pauses and full logs."""
 
+import json
+import os
+import signal
 import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from urllib.request import Request, urlopen
 
 import pytest
+from docker import DockerClient
 from docker.errors import APIError, NotFound
+from hosts import pid_listening_at
 from test_docker import cli, container, docker_host, engine  # noqa: F401
 
 from forkyard import Client
@@ -218,3 +224,34 @@ def test_a_missing_name_removes_no_stranger(engine):
     with pytest.raises(NotFound):
         engine.api.remove_container(made.id[:5], force=True)
     engine.api.remove_container(made.id[:8], force=True)
+
+
+def await_no_reader(container):
+    """The SDK does not show whether a command is being followed."""
+    url = os.environ["FORKYARD_URL"] + "/forkyard.v1.Guest/ListCommands"
+    headers = {"X-Api-Key": os.environ["FORKYARD_API_KEY"], "Content-Type": "application/json"}
+    while True:
+        with urlopen(Request(url, json.dumps({"sandbox": container.id}).encode(), headers)) as answer:
+            if json.load(answer)["commands"][0].get("abandoned"):
+                return
+        time.sleep(0.02)
+
+
+def test_a_wait_fails_if_the_gateway_with_the_log_has_died(engine, yard, second_gateway):
+    """CW-8. These are the calls of `containers.run`, as a balancer may spread them."""
+    main = "echo first; until [ -e /go ]; do sleep 0.05; done; echo second"
+    address = second_gateway.replace("http", "tcp") + "/docker/" + os.environ["DOCKER_HOST"].rpartition("/")[2]
+    closed, cut = (engine.containers.run("base", ["sh", "-c", main], detach=True) for _ in range(2))
+    logs = [DockerClient(address).api.logs(made.id, stream=True, follow=True) for made in (closed, cut)]
+    assert [next(log) for log in logs] == [b"first\n"] * 2
+    logs[0].close()
+    await_no_reader(closed)
+    os.kill(pid_listening_at(second_gateway), signal.SIGKILL)
+    await_no_reader(cut)
+    for made in closed, cut:
+        yard.sandbox(made.id).write("/go", "")
+    assert closed.wait() == {"StatusCode": 0}
+    assert list(logs[1]) == []
+    with pytest.raises(APIError, match="may be cut"):
+        cut.wait()
+    assert cut.logs() == b"first\nsecond\n"

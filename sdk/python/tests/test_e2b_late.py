@@ -10,7 +10,7 @@ from pathlib import Path
 import e2b
 import pytest
 from bugs.rig import stopped
-from hosts import daemon_of
+from hosts import daemon_of, pid_listening_at
 from relay import Relay
 
 from forkyard import Client
@@ -51,11 +51,9 @@ def test_a_gateway_that_stops_beside_a_slow_etcd_says_so(cluster, second_gateway
     """CI-53."""
     with e2b.Sandbox.create(sandbox_url=second_gateway, metadata={"runtime": "verifiers"}) as sandbox:
         command = sandbox.commands.run("sleep 99", background=True)
-        address = second_gateway.removeprefix("http://").encode()
-        children = [pid for task in Path("/proc/self/task").glob("*/children") for pid in task.read_text().split()]
-        (gateway,) = [pid for pid in children if address in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")]
+        gateway = pid_listening_at(second_gateway)
         with stopped(pid_of_etcd(cluster)):
-            os.kill(int(gateway), signal.SIGTERM)
+            os.kill(gateway, signal.SIGTERM)
             time.sleep(1.5)
         with pytest.raises(e2b.SandboxException, match="was interrupted"):
             command.wait()
