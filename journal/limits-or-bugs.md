@@ -48,6 +48,7 @@ Their marked tests stay.
 | [BA-5](bugs/graft-renumbers.md#why-the-rest-has-no-fix) | It holds (1), but its entry names one form that could be fixed. That form is back on the list, in class C. |
 | [DSK-12](hidden-ctimes.md) | **It does not hold, and is back in class B.** No call sets a `ctime`, but a stub can show another. One was built, and its entry says what a whole one would need. It was too slow and too large, which is a cost. A stub could also turn the `EXDEV` of `copy_file_range` into a copy. |
 | [OT-1](bugs/drill-beside-the-cluster.md) | One form is left, in which running sandboxes go back to their last saves. Waiting for the operator after every full stop would end it. The loss is reported and saves are kept, so it is in class E. |
+| [US-7](bugs/workers-pass-the-limit.md), [CW-8](bugs/run-returns-a-cut-log.md), [CW-9](bugs/seven-small-answers.md), [US-2](bugs/snapshot-uses-up-a-timeout.md) | Each left the list by a fix, but its entry names a form that is left, with no proof. The first three have rows for those forms again, and the last is part of CHK-21's. |
 
 ### Still bugs
 | Id | Why its entry is no proof |
