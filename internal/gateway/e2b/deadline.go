@@ -21,9 +21,6 @@ const (
 	// Between the two lies more than the second for which a host may stand still without an interruption.
 	askAhead, abortAhead = 1500 * time.Millisecond, 250 * time.Millisecond
 	leastExcuse          = time.Second
-	// After its first answer the host is asked again and again, and a silence of twice abortAhead ends the call too. So a host that is cut
-	// off unnoticed takes less than leastExcuse from the command.
-	askEvery = abortAhead / 3
 	// Sharing a host excuses only if it has taken one part in sharingShare of the time. Else no long command would ever time out.
 	sharingShare = 10
 )
@@ -161,7 +158,8 @@ func (g *guest) guardDeadline(ctx context.Context, f *following) (context.Contex
 	}
 }
 
-// awaitExcuse asks for an excuse until there is one, or ctx ends.
+// awaitExcuse asks for an excuse until there is one, or ctx ends. After the first answer, a silence of twice abortAhead is one too.
+// So a host that is cut off unnoticed takes less than leastExcuse from the command.
 func (g *guest) awaitExcuse(ctx context.Context, f *following) string {
 	for answered := false; ; answered = true {
 		asked := time.Now()
@@ -174,7 +172,7 @@ func (g *guest) awaitExcuse(ctx context.Context, f *following) string {
 		select {
 		case <-ctx.Done():
 			return ""
-		case <-time.After(askEvery):
+		case <-time.After(abortAhead / 3):
 		}
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
-// latestMainLocked returns the main command of a container's latest start, or nil.
-func (t *Table) latestMainLocked() *command {
-	for _, c := range slices.Backward(t.list) {
+// latestMain returns the main command of a container's latest start, or nil.
+func latestMain(commands []*command) *command {
+	for _, c := range slices.Backward(commands) {
 		if c.isMain() {
 			return c
 		}
@@ -29,7 +29,7 @@ func (t *Table) endContainer(ctx context.Context, req *api.SignalRequest) error 
 	return t.Sandbox.Call(ctx, func(ctx context.Context) error {
 		return t.Once(ctx, "end container "+req.Command, func(r *Run) error {
 			t.mu.Lock()
-			latest := t.latestMainLocked()
+			latest := latestMain(t.list)
 			t.mu.Unlock()
 			if latest != nil && latest.Info.Command != req.Command { // the key has been forgotten since
 				return nil

@@ -232,7 +232,7 @@ func (t *Table) hintForLocked(c *command) string {
 	switch now, ever := t.Sandbox.DiskIsFull(); {
 	case now:
 		return fmt.Sprintf("The sandbox's disk is full, at its limit of %d MiB.", t.Limits.DiskMb)
-	case ever && t.latestMainLocked() != nil: // Docker's layer learns of it so, where others read Usage
+	case ever && latestMain(t.list) != nil: // Docker's layer learns of it so, where others read Usage
 		return fmt.Sprintf("The sandbox's disk has been full, at its limit of %d MiB.", t.Limits.DiskMb)
 	}
 	return t.hintFor(c.CommandState)

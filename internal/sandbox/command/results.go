@@ -70,7 +70,7 @@ func (t *Table) keepFailedStart(id string, err error) {
 func (t *Table) tidyLocked() {
 	host, now := t.host, t.now()
 	ended := make([]*command, 0, len(t.list))
-	main := t.latestMainLocked()
+	main := latestMain(t.list)
 	for _, c := range slices.Backward(t.list) {
 		if c.Exit != nil && len(c.readers) == 0 && c != main {
 			ended = append(ended, c)
