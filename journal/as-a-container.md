@@ -68,3 +68,10 @@ Init must stay unreadable, so its `environ` is covered with a file that the daem
 
 The counters are saved, since a program subtracts one reading from another. `memory.peak` is still missing: the kernel's leaves out inherited pages, and a guess would be a wrong answer in place of an error.
 All these files appear only from level 4, because 0.2.0 could not restore a descriptor for one.
+
+## Denials are named
+A 32-bit program crashed, and one that installs a seccomp filter failed, with no word of why. Both stay denied: the 32-bit entry widens the shared kernel's surface, and no capture can save a filter.
+The filter now reports those calls and `mq_open` to the daemon, which fails them with the same error as before, and notes the caller's session for its command's `hint`.
+
+That makes the daemon's answer part of the denial, so it comes before any path that lets a call proceed. With no daemon, the kernel fails the call.
+Calls that programs try and do without are left out, since a hint would mislead there: io_uring, AIO, Landlock, `vmsplice`, and the calls by which libseccomp asks what the kernel has. A note does not survive a move.

@@ -62,4 +62,9 @@ The date is chosen in the middle of a second, or the rounding to ticks would cha
 The price is that a program which polls that clock, or `/proc/uptime`, for a timeout now sees a pause, as one that polls the wall clock does. Timers do not: a timerfd's deadline is saved on the monotonic clock, as a POSIX timer's always was.
 A sleep until a time on the boot clock interrupts its command as one on the wall clock does.
 
+Which programs pay? The runtimes that tasks mostly use do not. Go's source never names that clock, and `time.monotonic` in Python is `CLOCK_MONOTONIC`. Rust's `Instant` is too: two pull requests to change that were closed
+([87907](https://github.com/rust-lang/rust/pull/87907), [88714](https://github.com/rust-lang/rust/pull/88714)). From memory, and not checked: the JVM, libuv and .NET use the monotonic clock, while Zig's `Instant` and Swift's `ContinuousClock` use the boot clock.
+Those two, and scripts that time themselves by `/proc/uptime`, are now under [KN-13](bugs/wall-clock-timeouts.md). A program chooses that clock in order to count a suspension, and only a wait that spans the move is hurt.
+A wrong start date, on the other hand, met every restored process for the rest of its life. Neither was counted in real tasks, so this is a judgement.
+
 Three tests required the boot clock to stand still. They now require that of the monotonic clock, and that the boot clock has counted the wait.

@@ -235,6 +235,11 @@ func (t *Table) hintForLocked(c *command) string {
 	case ever && latestMain(t.list) != nil: // Docker's layer learns of it so, where others read Usage
 		return fmt.Sprintf("The sandbox's disk has been full, at its limit of %d MiB.", t.Limits.DiskMb)
 	}
+	if t.run != nil {
+		if what := t.run.Processes.TakeDenial(c.Info.Pid); what != "" {
+			return "One of its programs tried to use " + what + ", which a sandbox denies."
+		}
+	}
 	return t.hintFor(c.CommandState)
 }
 

@@ -34,6 +34,13 @@ func policy(key uint64, supervised bool) filter {
 	if supervised {
 		report = notify
 	}
+	// These are denied either way. The supervisor fails them with the same error, and tells the command's caller why.
+	explain := func(errno unix.Errno) filter {
+		if supervised {
+			return notify
+		}
+		return fail(errno)
+	}
 	// No file on a disk is longer than 16 TiB. An offset from there to 128 TiB is likely to be in /proc/PID/mem.
 	atAnAddress := func(offset uint32) filter {
 		return choose(arg(offset)+4, allow, has(allow, ^uint32(0x7fff)), has(report, 0x7000))
@@ -85,17 +92,18 @@ func policy(key uint64, supervised bool) filter {
 		is(setrlimit, unix.SYS_SETRLIMIT),
 		is(sockets, unix.SYS_SOCKET, unix.SYS_SOCKETPAIR),
 		is(socketOptions(), unix.SYS_SETSOCKOPT),
-		is(choose(arg(0), allow, is(fail(unix.EINVAL), unix.PR_SET_SECCOMP, unix.PR_SET_SYSCALL_USER_DISPATCH,
+		is(choose(arg(0), allow, is(explain(unix.EINVAL), unix.PR_SET_SECCOMP), is(fail(unix.EINVAL), unix.PR_SET_SYSCALL_USER_DISPATCH,
 			unix.PR_SET_MDWE, unix.PR_SCHED_CORE, unix.PR_SET_MEMORY_MERGE)), unix.SYS_PRCTL),
 		// A program sets its first thread's storage as it starts, and is then given its stubs.
 		is(choose(arg(0), allow, is(report, archSetFS), is(fail(unix.EINVAL), archRequestAMX, archShadowStack)), unix.SYS_ARCH_PRCTL),
-		is(fail(unix.EINVAL), unix.SYS_SECCOMP),
+		is(explain(unix.EINVAL), unix.SYS_SECCOMP),
+		is(explain(unix.ENOSYS), unix.SYS_MQ_OPEN),
 		// sync would flush every disk of the host. A sandbox's own is durable only by snapshot.
 		is(fail(0), unix.SYS_SYNC),
 		is(allow, ordinaryCalls...),
 		is(initOnly(unix.EPERM), initCalls...),
 		is(fail(unix.EPERM), privilegedCalls...))
-	return choose(atArch, fail(unix.ENOSYS), is(native, unix.AUDIT_ARCH_X86_64))
+	return choose(atArch, explain(unix.ENOSYS), is(native, unix.AUDIT_ARCH_X86_64))
 }
 
 // internetSockets allows TCP, UDP and the datagram sockets of ping. Other types fail as they do without NET_RAW.

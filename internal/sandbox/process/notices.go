@@ -29,12 +29,12 @@ import (
 //
 // arch_prctl(ARCH_SET_FS) tells it that a program is starting, and is to have its stubs (starting.go).
 // It notes the options that a debugger sets, for captures. It also answers the calls that report the size of the machine; see Machine.
-// Large reads and writes wait for room (large_calls.go).
+// Large reads and writes wait for room (large_calls.go). Some denied calls are reported only to be explained, and always fail (denials.go).
 //
 // All sandboxes share the listener, so a receiver does no work whose size one of them chooses.
 //
 // The filter must have SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, so that a caller stays put meanwhile.
-// This is no security check. A program that outruns it can see only its own old memory.
+// But for those, this is no security check. A program that outruns it can see only its own old memory.
 func ServeNotices(listener int) {
 	const receivers = 6
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
@@ -52,7 +52,7 @@ func ServeNotices(listener int) {
 type notice struct {
 	id       uint64
 	tid, _   uint32
-	nr, _    uint32
+	nr, arch uint32
 	ip       uint64
 	args     [6]uint64
 	listener int
@@ -72,6 +72,13 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering turn) {
 		}
 		namespace, _ := namespaceOf(int(n.tid))
 		found, ok := sandboxes.Load(namespace)
+		if what, errno := n.denial(); errno != 0 {
+			if ok && what != "" {
+				found.(*Sandbox).denials.note(int(n.tid), what)
+			}
+			n.fail(errno)
+			continue
+		}
 		if !ok {
 			n.proceed()
 			continue
