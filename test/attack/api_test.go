@@ -201,5 +201,6 @@ func (f filler) value(field protoreflect.FieldDescriptor) protoreflect.Value {
 	return protoreflect.ValueOf(map[protoreflect.Kind]any{
 		protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text), protoreflect.BoolKind: true, protoreflect.EnumKind: protoreflect.EnumNumber(n),
 		protoreflect.Int32Kind: int32(n), protoreflect.Int64Kind: n, protoreflect.Uint32Kind: uint32(n), protoreflect.Uint64Kind: uint64(n),
+		protoreflect.DoubleKind: map[int64]float64{1: 1, -1: -1, math.MaxInt32: math.NaN(), math.MaxInt64: math.Inf(1), math.MinInt64: math.Inf(-1)}[n],
 	}[field.Kind()])
 }
