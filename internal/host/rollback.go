@@ -64,6 +64,9 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 		if err != nil {
 			return err
 		}
+		if !snap.Spec.GetRestrictions().Include(b.record.Spec.GetRestrictions()) {
+			return api.Errorf(api.Invalid, "the snapshot's processes may have privileges that this sandbox has dropped")
+		}
 		if !snap.Root.Equal(passed) {
 			err = h.checkRollback(ctx, snap, b.record.Spec, req.Force)
 		}

@@ -9,7 +9,7 @@ from docker.errors import APIError
 from docker.types import LogConfig, Ulimit
 from test_docker import cli, docker_host, engine  # noqa: F401
 
-from forkyard import Client
+from forkyard import Client, Invalid
 
 # ruff: noqa: F811
 
@@ -97,6 +97,8 @@ def test_dropped_privileges_outlast_a_park_a_pause_a_fork_and_a_rollback(engine)
         with box.snapshot() as snapshot:
             (child,) = snapshot.fork()
             check(child)
+            with yard.sandbox(plain.id).snapshot() as privileged, pytest.raises(Invalid, match="privileges"):
+                child.rollback(privileged)
             child.rollback(snapshot)
             check(child)
 
