@@ -41,6 +41,9 @@
 A command can end before the report arrives. The client therefore waits at the exit for slow input that is still under way, and takes the host's amended account.
 The Go client keeps that state for all its handles together, which covers E2B's layer.
 
+At first the gateway's report of a partition was ignored while some of the late input had yet to enter the pipe, as the command then seemed to have enough. One run of six beside busy loops showed that.
+The host now remembers when input last found the command without any.
+
 **Options.** The gateway could interrupt for any input that takes over a second. But a hundred pieces of 4 MiB queue for longer than that on a healthy cluster, and a ping does not.
 
 **Still open.** Trouble between a client and the gateway is only reported, and only by our SDKs: it cannot be told from a slow link.

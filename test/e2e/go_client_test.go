@@ -132,12 +132,18 @@ func TestGoClient(t *testing.T) {
 
 	// CW-5. No attempt fails, so only the gateway can know that the host was out of reach.
 	t.Run("input that a partition holds up interrupts", func(t *testing.T) {
-		box := create(t)
-		_, err := feeding(t, box, &api.ExecRequest{Script: "read -t 1 line || read line"}, func(command string) {
-			defer time.AfterFunc(2*time.Second, c.Deafen("host0")).Stop()
-			check(t, box.Input(ctx, command, []byte("late\n"), false))
-		})
-		wantKind(t, "the command", err, api.Interrupted)
+		// The second command has yet to take all of its input when the gateway's report arrives.
+		for script, input := range map[string]string{
+			"read -t 1 line || read line":          "late\n",
+			"read -t 1 line || read line; sleep 2": strings.Repeat("late\n", 1<<18),
+		} {
+			box := create(t)
+			_, err := feeding(t, box, &api.ExecRequest{Script: script}, func(command string) {
+				defer time.AfterFunc(2*time.Second, c.Deafen("host0")).Stop()
+				check(t, box.Input(ctx, command, []byte(input), false))
+			})
+			wantKind(t, script, err, api.Interrupted)
+		}
 	})
 
 	// CW-8.

@@ -151,7 +151,7 @@ func gathersLines(terminal *os.File) bool {
 // Closing a terminal's input types control-D, and twice after part of a line, which the first only sends.
 func (t *Table) Input(ctx context.Context, req *api.InputRequest) error {
 	return t.withCommand(ctx, req.Command, func(ctx context.Context, c *command) (err error) {
-		if err := t.reviewLateInput(c, time.Duration(req.HeldUs)*time.Microsecond); err != nil {
+		if err := t.reviewLateInput(c, req); err != nil {
 			return err
 		}
 		if err := t.catchUpForInput(ctx, c, req); err != nil {
@@ -182,6 +182,9 @@ func (t *Table) Input(ctx context.Context, req *api.InputRequest) error {
 			}
 			if c.Stdin.Closing && len(data) > 0 {
 				return api.Errorf(api.Invalid, "the input of command %s is closed", req.Command)
+			}
+			if len(data) > 0 && c.wantsInput() {
+				c.relievedAt = time.Now()
 			}
 			c.pending.Append(data)
 			if len(data) > 0 {

@@ -28,13 +28,16 @@ func (c *command) hasLongWantedInput() bool {
 }
 
 // reviewLateInput is for input that faults have held up for that long. It fails if the command has ended meanwhile.
-func (t *Table) reviewLateInput(c *command, held time.Duration) error {
+// A call with no input of its own reports on input that has just been delivered, and that may still be on its way into the pipe.
+func (t *Table) reviewLateInput(c *command, req *api.InputRequest) error {
+	held := time.Duration(req.HeldUs) * time.Microsecond
+	onlyReports := len(req.Data) == 0 && !req.Close
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c.reviewInput()
 	switch {
 	case held <= stall.Tolerated:
-	case c.wantsInput():
+	case c.wantsInput(), onlyReports && c.account != nil && time.Since(c.relievedAt) < held:
 		c.account.Interrupt(starved)
 	case c.Exit.GetStalled() != nil && time.Duration(t.now()-c.EndedNs) < held-stall.Tolerated:
 		interrupt(c.Exit.Stalled, starved)

@@ -102,7 +102,9 @@ type command struct {
 	// fedAt is when it was last left with no input to come, and wantedInput says that it ended long after that.
 	fedAt       time.Time
 	wantedInput bool
-	readers     map[*reader]bool
+	// relievedAt is when input last arrived while it had none.
+	relievedAt time.Time
+	readers    map[*reader]bool
 	// awaited is until when output is kept for a caller that is not there.
 	awaited time.Time
 	// left says that its last caller has gone on purpose, which one last said at leftAt.
