@@ -26,6 +26,9 @@ The exponent was chosen on paper. With commands of length L, the pile stops grow
 The cost is that 32 endless loops on two cores take about seven minutes to start, if their callers wait for them. A command that is left to run in the background counts for only 3 s, since servers and deliberate load are started that way.
 So long commands that are all started in the background can still pile up. Their results report the time that they lost.
 
+Our first version let one sandbox fill every slot. With 16 loops in one sandbox, another's `echo` queued behind those that had not started, and their wait made the host refuse forks.
+So a sandbox that computes nothing gets a slot whenever fewer sandboxes compute than there are slots, and a command that queues behind its own sandbox's is not counted as backlog.
+
 ## Starts
 A fork that names a `queue` is admitted only if the sandboxes that are already being started, at 100 ms of a core each, would leave it time. That figure is three to four times a start's cost on an idle host,
 as the children's first commands share the cores. A fork with no `queue` is never refused for other starts: programs that fork many groups at once would have begun to fail, with nothing gained.

@@ -209,7 +209,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	var turns, starts Reason
 	q.callsWait = false
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
-		if (r.Kind == Command || r.Kind == Wake) && now-r.askedAt > p.settings.MaxWait {
+		if p.waitsForHost(r) && now-r.askedAt > p.settings.MaxWait {
 			q.behindUntil = now + p.settings.Window
 		}
 		var why Reason
@@ -236,7 +236,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 		}
 		if why != NoReason {
 			r.why = why
-			q.callsWait = q.callsWait || r.Kind == Command || r.Kind == Wake
+			q.callsWait = q.callsWait || p.waitsForHost(r)
 			return false
 		}
 		p.admit(now, r)

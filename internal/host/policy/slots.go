@@ -11,7 +11,7 @@ import (
 //
 // A command fills a slot only as far as it wants a core. One that sleeps, serves or waits for another fills none.
 // One that computes for long keeps its slot, or long commands would pile up. But it may never end, so a third of the
-// slots are always open to new commands.
+// slots are always open to new commands. And one sandbox may fill them all, so another's first command passes its queue.
 //
 // Commands with a bound on lost time all have a raised CPU weight, so they would take time from each other, and be
 // interrupted. Such a command therefore also waits until the others that have a bound leave it a whole core (journal/max-lost.md).
@@ -21,6 +21,8 @@ type slotUse struct {
 	recent, long float64
 	// bounded is how many cores are wanted by the sandboxes in which a command with a bound runs.
 	bounded float64
+	// first counts at most one slot for each sandbox.
+	first float64
 }
 
 // slotHistory is what one sandbox has of the slots.
@@ -41,10 +43,21 @@ func (p *Policy) slots() float64 { return float64(max(4, p.sample.Cores)) * p.se
 
 func (p *Policy) slotIsFree(r *request) bool {
 	use, slots := p.queue.slots, p.slots()
-	if r.Bounded && int(math.Round(use.bounded)) >= max(p.sample.Cores, 1) {
+	h := &p.historyOf(r.Sandbox).slots
+	// A sandbox that has the raised weight already takes no more from the others, and its commands may wait for each other.
+	if r.Bounded && !slices.ContainsFunc(h.holders, func(other *request) bool { return other.Bounded }) &&
+		int(math.Round(use.bounded)) >= max(p.sample.Cores, 1) {
 		return false
 	}
-	return use.recent+use.long+1 <= slots || use.recent+1 <= slots/3
+	return use.recent+use.long+1 <= slots || use.recent+1 <= slots/3 || !h.computes() && use.first+1 <= slots
+}
+
+// computes reports whether the sandbox's commands fill the better part of a slot.
+func (h *slotHistory) computes() bool { return math.Round(h.use.first) == 1 }
+
+// waitsForHost is false for a command that queues behind its own sandbox's, which says nothing about the host's load.
+func (p *Policy) waitsForHost(r *request) bool {
+	return r.Kind == Wake || r.Kind == Command && (r.why != CoresBusy || !p.historyOf(r.Sandbox).slots.computes())
 }
 
 // takeSlot is for a command that has been granted.
@@ -91,7 +104,11 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 		measured.bounded = h.demand
 	}
 
-	use := slotUse{unmeasured.recent + measured.recent, unmeasured.long + measured.long, unmeasured.bounded + measured.bounded}
+	use := slotUse{recent: unmeasured.recent + measured.recent, long: unmeasured.long + measured.long}
+	use.first = min(use.recent+use.long, 1)
+	// One grader that never ends must leave a core to the others.
+	use.bounded = min(unmeasured.bounded+measured.bounded, float64(max(p.sample.Cores-1, 1)))
+	p.queue.slots.first += use.first - h.use.first
 	p.queue.slots.bounded += use.bounded - h.use.bounded
 	p.queue.slots.recent += use.recent - h.use.recent
 	p.queue.slots.long += use.long - h.use.long
