@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -46,8 +47,14 @@ func (s forCommands) DiskIsFull() (now, ever bool) {
 	return s.DiskBytes() >= full, s.Disks.measurePeak() >= full
 }
 
-func (s forCommands) LookUpUser(name string) (files.User, error) {
-	return s.Disks.rootFS().LookUpUser(name)
+// LookUpUser keeps the mount open while it reads. A read of /proc/1/environ calls it without the gate, so the sandbox may end meanwhile.
+func (s forCommands) LookUpUser(name string) (user files.User, err error) {
+	mount, err := s.Disks.root.SyscallConn()
+	if err != nil {
+		return user, err
+	}
+	closed := mount.Control(func(uintptr) { user, err = s.Disks.rootFS().LookUpUser(name) })
+	return user, cmp.Or(closed, err)
 }
 
 func (s forCommands) Call(ctx context.Context, f func(context.Context) error) error {
