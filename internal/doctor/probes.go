@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
@@ -45,6 +46,10 @@ var optionalProbes = []probe{
 	{
 		name: "changing code without ptrace", try: tryUntracedOverride, optional: true,
 		remedy: "a sandbox's programs then start one at a time, and more slowly; " + overrideAlways,
+	},
+	{
+		name: "single kills for memory", try: trySingleKills, optional: true,
+		remedy: "one kill for memory can then end the host and lose every sandbox's unsaved work; write 0 to that file",
 	},
 	{
 		name: "udev rule", try: tryUdevRule, optional: true,
@@ -174,6 +179,14 @@ func tryUntracedOverride() error {
 		return errors.New("the kernel does not allow it")
 	}
 	return nil
+}
+
+func trySingleKills() error {
+	own, err := cgroup.Own()
+	if err != nil {
+		return err
+	}
+	return own.CheckKillsAreSingle()
 }
 
 func tryUdevRule() error {

@@ -20,7 +20,7 @@ func (c *Group) LeftByOthers() uint64 {
 	}
 	for dir := filepath.Dir(c.dirs["memory"]); exists(dir + "/memory.stat"); dir = filepath.Dir(dir) {
 		above := &Group{v2: c.v2, dirs: map[string]string{"memory": dir}}
-		if limit := above.Ceiling(); limit < unlimited {
+		if limit := above.lowestLimit(); limit < unlimited {
 			left = min(left, less(limit, less(above.pinned(), own)))
 		}
 	}

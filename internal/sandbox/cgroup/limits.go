@@ -9,12 +9,19 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // SetMemory limits c to that many bytes, page cache and kernel memory included.
 // The kernel kills a process of a group that cannot keep to it.
+// It fails with EBUSY, and changes nothing, if c already holds more than that and the kernel cannot reclaim it.
 func (c *Group) SetMemory(bytes uint64) error {
 	if c.v2 {
+		// Only v1 refuses by itself. v2 would kill until the group fits, without waiting for a process that is already exiting.
+		if c.MemoryTotal() > bytes && c.pinned() > bytes {
+			return &fs.PathError{Op: "lower the memory limit of", Path: c.dirs["memory"], Err: unix.EBUSY}
+		}
 		return errors.Join(c.setNumber("memory", "memory.max", bytes), c.denySwap())
 	}
 	// Without the killer, a system call that reaches the limit fails. The setting is inherited.
@@ -49,9 +56,17 @@ func (c *Group) MemoryLimit() uint64 {
 	}
 	limit := uint64(unlimited)
 	for _, g := range c.ancestry() {
-		limit = min(limit, g.Ceiling(), cmp.Or(g.number("memory", "memory.high"), unlimited))
+		limit = min(limit, g.lowestLimit())
 	}
 	return limit
+}
+
+// lowestLimit is Ceiling, or v2's memory.high if that is lower. The kernel throttles everything beneath a group that passes it.
+func (c *Group) lowestLimit() uint64 {
+	if !c.v2 {
+		return c.Ceiling()
+	}
+	return min(c.Ceiling(), cmp.Or(c.number("memory", "memory.high"), unlimited))
 }
 
 // ancestry lists a v2 group and all that can be seen above it.

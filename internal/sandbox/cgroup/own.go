@@ -27,6 +27,7 @@ const selfLeaf = "forkyard-self"
 //
 // On v1 that is the group that the process was started in. On v2 the group must be empty and ours to arrange.
 // Where systemd has not delegated it, as in a login session, this process alone moves to a scope of its own.
+// Own also clears the group's memory.oom.group, which Kubernetes sets: one kill for memory would end the host and all its sandboxes.
 func Own() (*Group, error) { return own() }
 
 var own = sync.OnceValues(func() (*Group, error) {
@@ -45,8 +46,19 @@ var own = sync.OnceValues(func() (*Group, error) {
 			return nil, err
 		}
 	}
+	_ = c.write("memory", "memory.oom.group", "0") // CheckKillsAreSingle reports a failure
 	return c, c.vacate()
 })
+
+// CheckKillsAreSingle fails if c, or a group above it, has the kernel kill all of its processes whenever it kills one for memory.
+func (c *Group) CheckKillsAreSingle() error {
+	for _, g := range c.ancestry() {
+		if g.number("memory", "memory.oom.group") != 0 {
+			return fmt.Errorf("%s has memory.oom.group set", g.dirs["memory"])
+		}
+	}
+	return nil
+}
 
 // current returns the group that this process is in.
 func current() (*Group, error) {

@@ -201,7 +201,7 @@ func (l *Limiter) setHeadroom(bytes uint64) {
 	}
 }
 
-// grantLocked fails on cgroup v1 if the group holds more than the new limit. The next measurement then tries again.
+// grantLocked fails if the group holds more than the new limit. The next measurement then tries again.
 func (l *Limiter) grantLocked(bytes uint64) {
 	limit := l.Limit.Bytes()
 	if err := l.Jail.Cgroup().SetMemory(max(limit, min(limit+l.unshared+bytes, l.Limit.Host)) + l.headroom); err != nil {
