@@ -92,6 +92,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             del part[len(part) // 2 :]
         if self.server.fault == "flipped":
             part[::1000] = bytes(b ^ 1 for b in part[::1000])
+            self.server.flipped_bytes += len(part)
         self.reply(206, part, Content_Range=span, Last_Modified=email.utils.formatdate(usegmt=True), ETag='"0"')
 
 
@@ -101,6 +102,7 @@ class Endpoint(http.server.ThreadingHTTPServer):
     def __init__(self, objects):
         super().__init__(("127.0.0.1", 0), Handler)
         self.objects, self.fault, self.link = objects, None, threading.Lock()
+        self.flipped_bytes = 0
         self.put_delay = 15  # in seconds, while it is slow to write
         threading.Thread(target=self.serve_forever, daemon=True).start()
 

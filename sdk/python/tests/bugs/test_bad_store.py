@@ -131,8 +131,11 @@ def test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored(cluster):
     boxes = [yard.create(name) for name in "ab"]
     for box in boxes:
         box.exec("timeout 2 cat /dev/null; ls -l /d")
+    store.fault = "flipped"
+    reading = background(verdict, boxes[0].exec, "timeout 2 cat /d/f >/dev/null")
+    until(lambda: store.flipped_bytes > 1 << 16, "the command to reach the store")
     store.fail_for(3.5, "flipped")
-    expect("a timeout during bad replies", verdict(boxes[0].exec, "timeout 2 cat /d/f >/dev/null"), "excused")
+    expect("a timeout during bad replies", answer(reading, 120), "excused")
 
 
 def test_a_write_with_the_etag_of_other_bytes_is_not_acknowledged(cluster):
