@@ -8,14 +8,10 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
-	"github.com/forkyard/forkyard/internal/knownbug"
 )
 
 // One sandbox makes first writes to one file after another, and is held again and again, until that is in the middle of one.
 func TestAHeldSandboxHoldsUpNoStrangersFirstWrite(t *testing.T) {
-	if knownbug.Shows(t, "UC-9", `the file that the stranger was at: exit 124`) {
-		return
-	}
 	y := newYard(t)
 	stranger, victim := y.create(t, nil), y.create(t, nil)
 	const files = "find /usr/lib /usr/include -type f -size +0 -size -64k -links 1"

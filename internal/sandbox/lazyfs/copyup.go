@@ -27,6 +27,8 @@ type CopyUp struct {
 	Sparse bool
 	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
 	Early bool
+	// Seeking says that the thread holds the lock of the original, which all sandboxes of the host share.
+	Seeking bool
 }
 
 // A Fill offers the client to copy the data of a sparse or bare file itself, while the thread that is copying it up waits.
@@ -114,6 +116,33 @@ func (c *controller) Judged(v Verdict, _ *struct{}) error {
 	return nil
 }
 
+// seekForCopy is called for a seek to a file's first data. It returns OK if the seek is to get its usual answer.
+//
+// Overlayfs seeks before each piece that it copies, and the kernel locks the original for each seek, so the copies of
+// siblings would take turns. Once a seek has failed, overlayfs copies the rest without seeking.
+func (fs *filesystem) seekForCopy(req *fuse.InHeader) fuse.Status {
+	const piece = 1 << 20
+	c := callOf(req.Pid)
+	if !slices.Contains(copyingCalls, c.nr) {
+		return fuse.OK
+	}
+	if c.copiesContents() {
+		if status := fs.beginCopy(req); !status.Ok() {
+			return status
+		}
+	}
+	var dense bool
+	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		holes := e.Data.Size() - e.Data.DataBytes()
+		dense = holes < min(piece, e.Data.DataBytes())
+		return nil
+	})
+	if status.Ok() && dense {
+		return fuse.EINVAL
+	}
+	return status
+}
+
 // beginCopy is called for the first seek of a copy-up.
 func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	var fill *Fill
@@ -128,13 +157,13 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 		return nil
 	})
 	if status.Ok() {
-		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse})
+		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse, Seeking: true})
 	}
 	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.
 	if status.Ok() && fill != nil {
 		status = fuse.Status(fs.await(Upcall{Fill: fill}))
 		// Readers may have come meanwhile, and overlayfs asks nothing more. After a refusal it would copy the holes too.
-		if !status.Ok() && fs.announceCopyUp(req, CopyUp{}) == fuse.EINTR {
+		if !status.Ok() && fs.announceCopyUp(req, CopyUp{Seeking: true}) == fuse.EINTR {
 			status = fuse.EINTR
 		}
 	}

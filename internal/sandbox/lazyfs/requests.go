@@ -177,8 +177,8 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 }
 
 func (fs *filesystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	if in.Offset == 0 && in.Whence == unix.SEEK_DATA && callOf(in.Pid).copiesContents() {
-		if status := fs.beginCopy(&in.InHeader); !status.Ok() {
+	if in.Offset == 0 && in.Whence == unix.SEEK_DATA {
+		if status := fs.seekForCopy(&in.InHeader); !status.Ok() {
 			return status
 		}
 	}

@@ -24,6 +24,8 @@ type CopyUp struct {
 	Sparse bool
 	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
 	Early bool
+	// Seeking says that the thread holds the lock of the original, which all sandboxes of the host share.
+	Seeking bool
 }
 
 // ServeCopyUp deals with a thread that is copying a file up, and waits for answer.
@@ -32,7 +34,7 @@ type CopyUp struct {
 // has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
 // readers new descriptions (see reopen). If a debugger has the writer, or a reader with a shared mapping, and the file is
 // mapped, the call fails with ETXTBSY. So it does if such a reader is at its limits. A writer that is the child of a vfork is as one that a debugger has.
-// If nobody has the file, the thread is only kept from its own signals (see shield).
+// If nobody has the file, the thread is only kept from its own signals (see shield), and never at the cost of other sandboxes' time.
 //
 // This is no security check. A program that outruns it can see only its own old file.
 func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
@@ -63,13 +65,16 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		answer(held.refusal())
 		return
 	}
-	// Nor while that waits at the gate, so it then goes without its shield.
-	ctx := context.Background()
-	if !stopsAll && sharesParentsMemory(tid, status) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, vforkPatience)
-		defer cancel()
-		defer context.AfterFunc(ctx, s.gate.wake)()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, s.gate.wake)()
+	switch {
+	case up.Seeking && held == notHeld && unprepared == nil:
+		// Other sandboxes would wait with it, so it goes without its shield unless the gate is free.
+		cancel()
+	case !stopsAll && sharesParentsMemory(tid, status):
+		// Nor can that parent stop while its child waits at the gate, so that too goes without its shield.
+		defer time.AfterFunc(vforkPatience, cancel).Stop()
 	}
 	var gaveWay bool
 	done, ok := s.enterUnstalled(ctx, tid, func() {

@@ -76,8 +76,8 @@ type Freezer interface {
 // SetFreezer names what to keep away while we run calls in a program. Call it before any program runs.
 func (s *Sandbox) SetFreezer(f Freezer) { s.freezer.Store(&f) }
 
-// enterUnstalled is gate.enterFor, but waits out any stall and keeps the next away until done. A holder of the
-// gate whose threads are frozen would keep HideFreeze from the thaw that it waits for.
+// enterUnstalled is gate.enterFor, but also waits out any stall while ctx lasts, and keeps the next away until done.
+// A holder of the gate whose threads are frozen would keep HideFreeze from the thaw that it waits for.
 func (s *Sandbox) enterUnstalled(ctx context.Context, tid int, giveWay func()) (done func(), ok bool) {
 	for s.gate.enterFor(ctx, tid, giveWay) {
 		s.mu.Lock()
@@ -90,6 +90,9 @@ func (s *Sandbox) enterUnstalled(ctx context.Context, tid int, giveWay func()) (
 			return done, true
 		}
 		s.gate.leave(func() {})
+		if ctx.Err() != nil {
+			break
+		}
 		time.Sleep(2 * time.Millisecond)
 	}
 	return nil, false

@@ -206,4 +206,4 @@ area.madvise(18); os.wait()  # MADV_WIPEONFORK"""
             return got
 
     control(write("/etc/group"), "")
-    expect("beside a stranger's conversion", write("/etc/passwd"), "", "excused")
+    expect("beside a stranger's conversion", write("/etc/passwd"), "")
