@@ -161,7 +161,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [File calls behind a link into `/dev`, and a terminal's input that did not end](file-calls-behind-links.md)
 - [File calls take a gateway's memory without bound](file-calls-fill-a-gateway.md)
 - [Under a limit on file size, a fork could not write to a larger inherited file](file-size-limit.md)
-- [A first write to a sparse file holds up the siblings that have it](fill-holds-siblings.md)
+- [A first write holds up the siblings that have its file](fill-holds-siblings.md)
 - [A power cut during the first start](first-start-cut.md)
 - [A first write killed a reader, or failed under a debugger](first-write-hurts-readers.md)
 - [A first write by the child of a `vfork` stopped its sandbox for good](first-write-in-a-vfork.md)
