@@ -166,6 +166,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A first write killed a reader, or failed under a debugger](first-write-hurts-readers.md)
 - [A first write by the child of a `vfork` stopped its sandbox for good](first-write-in-a-vfork.md)
 - [The first write to an inherited file failed with `EINTR` when a signal came](first-write-interrupted.md)
+- [Many short waits for lazyfs are not counted as lost time](first-writes-are-not-lost-time.md)
 - [Beside a flood, a retry does not get its large output](flood-drops-large-output.md)
 - [A flood of output pushed other commands' short results out](flood-drops-short-results.md)
 - [A flood of `madvise` earns `Unavailable`, or has init blamed](flood-earns-unavailable.md)

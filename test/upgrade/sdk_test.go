@@ -21,6 +21,10 @@ func TestTheReleasedSDKPassesItsTests(t *testing.T) {
 	runReleasedTests(t, t.TempDir(), "tests/test_sdk.py", "tests/test_commands.py", "tests/test_trainer.py", "tests/test_run.py", "tests/test_grafts.py", "tests/test_download.py")
 }
 
+func TestTheReleasedExamplesWork(t *testing.T) {
+	runReleasedTests(t, t.TempDir(), "tests/test_examples.py")
+}
+
 // runReleasedTests runs Python tests of the release, with its SDK. They start a cluster in dir from its bin/forkyard, which here is this build.
 func runReleasedTests(t *testing.T, dir string, files ...string) {
 	tree := treeOf(t, release)
