@@ -10,7 +10,7 @@ The first trials were of 7256e277, a few commits earlier.
 | One sandbox with 16 looping commands kept another's `echo` waiting for 46 s, and forks were refused. | The same |
 | A bounded command waited for a second one of its own sandbox, which queued behind it. It ended with 124, and that was scored. | The same |
 | First writes to 1,500 inherited files used up a grader's own timer, with 0.02 s reported as lost. 7865d2df is as slow. | Open: [BQ-1](../bugs/first-writes-are-not-lost-time.md) |
-| A rollback gave a container that had dropped its capabilities a process that had them all. | Refused since 05bbf02c. Only that commit's own test has tried it. |
+| A rollback gave a container that had dropped its capabilities a process that had them all. | Refused since 05bbf02c, also in the same trial. |
 | A container's main process that signals itself is an error after any exec. | Listed again as CN-6, in class D |
 | The page on backups did not say where `etcdutl` comes from, or that the directory must be new. | Fixed in 05bbf02c |
 
@@ -60,6 +60,7 @@ The 99 changed or deleted files of tests were read as of 215415b8, without those
 | The janitor's unit tests | They skip the judgement of a cold start. | The simulation and `cold_start_test.go` do not. |
 | Three tests of clocks | They expect the boot clock to run on. | The behaviour has changed, and their tolerances have not. |
 | `test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` | Its 3.5 s count from when the command reaches the store. | As strict: the timer and the expected answer are the same. |
+| Every Python test | The default limit on a test's time is 400 s, and was 180 s. | A test that becomes slow fails later. One that hangs still fails. |
 
 No test was found that the prepared cluster weakens. Copies share the files of `host0`'s cache, and so their times, which decide the order of eviction. The script's check covers only the store's packs.
 
