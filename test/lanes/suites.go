@@ -109,11 +109,12 @@ var suites = []*suite{
 
 // elsewhere has the Go tests that a script or another target of the Makefile runs, as "DIRECTORY: CONSTRAINT".
 var elsewhere = map[string]string{
-	"test/stock: stock":         "the suite stock",
-	"test/faults: ceph && slow": "make faults-slow",
-	"internal/store/blob: ceph": "make faults-slow",
-	"test/zdtm: slow":           "make zdtm",
-	"test/soak: slow":           "make soak",
+	"test/stock: stock":              "the suite stock",
+	"internal/sandbox/cgroup: stock": "the suite stock",
+	"test/faults: ceph && slow":      "make faults-slow",
+	"internal/store/blob: ceph":      "make faults-slow",
+	"test/zdtm: slow":                "make zdtm",
+	"test/soak: slow":                "make soak",
 }
 
 // choose returns the suites with those names. "known" stands for known-go, known-python and the like.
