@@ -27,6 +27,7 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [The soak, and what a second review found](soak-and-review.md)
 - [A million sandboxes on three etcd members](three-members.md)
 - [The fixes since afa1f0ce, under the main job](cost-of-0.2.0.md)
+- [The fixes since 0.2.0, under the main job at full size: slower](cost-of-c8c979a7.md)
 - [Further checks of afa1f0ce, and of the first fixes](check-of-afa1f0ce.md)
 - [Checks of 81adfa8a](check-of-81adfa8a.md)
 - [Checks of 3375b683, and of the fixes that followed](check-of-3375b683.md)
