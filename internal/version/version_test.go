@@ -8,7 +8,7 @@ import (
 
 func TestEveryPlaceNamesTheSameRelease(t *testing.T) {
 	for path, pattern := range map[string]string{
-		"../../CHANGELOG.md":              `(?m)^## (\S+)`,
+		"../../CHANGELOG.md":              `(?m)^## (\d\S*)`, // "Unreleased" may come first
 		"../../sdk/python/pyproject.toml": `(?m)^version = "(.*)"`,
 	} {
 		text, err := os.ReadFile(path)

@@ -60,7 +60,6 @@ The 99 changed or deleted files of tests were read as of 215415b8, without those
 | The janitor's unit tests | They skip the judgement of a cold start. | The simulation and `cold_start_test.go` do not. |
 | Three tests of clocks | They expect the boot clock to run on. | The behaviour has changed, and their tolerances have not. |
 | `test_bad_replies_for_a_neighbours_copy_of_a_file_are_not_scored` | Its 3.5 s count from when the command reaches the store. | As strict: the timer and the expected answer are the same. |
-| Every Python test | The default limit on a test's time is 400 s, and was 180 s. | A test that becomes slow fails later. One that hangs still fails. |
 
 No test was found that the prepared cluster weakens. Copies share the files of `host0`'s cache, and so their times, which decide the order of eviction. The script's check covers only the store's packs.
 
