@@ -59,6 +59,7 @@ A published image is its snapshot's root, log and all. Writing a second root wit
 Jobs of cron and sshd read a container's variables from `/proc/1/environ`, and harnesses tell a kill for memory by `memory.events`. Both failed, and that was scored.
 
 Init must stay unreadable, so its `environ` is covered with a file that the daemon answers for. Only root and the sandbox's own user may read it, as the variables can be secrets.
+The answer looks its user up in the sandbox's files without the gate. The race detector showed that the sandbox could end and close that descriptor meanwhile, so the lookup now holds a reference to it.
 
 | For six more files of the cgroup | Verdict |
 |---|---|

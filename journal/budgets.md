@@ -51,3 +51,8 @@ One build had 50 more system calls in each command, one more read of etcd in eac
 ## Shape
 `TestShape` parses the product's source. A statement in the head of an `if` is unrelated if it declares nothing, and sets nothing that the condition reads.
 The next widest type has a limit too, so that methods do not just move. `make budgets` lowers these limits and never raises one.
+
+## What they caught first
+A snapshot that is taken alone went from 3.4 requests to the store to 6.9, and from 12,100 allocations to 13,900. By reading, the cause is a9c2943c, which checks that the store has the last save (OU-16).
+Those requests come with each round of witnesses, so snapshots that are taken together share them. We accepted that cost for the fix of a loss, and raised the budgets.
+The limits on shape were also set afresh once all the fixes had been merged, and are higher than 0.2.0 would have had: `Ledger` has 224 methods, and had 212.
