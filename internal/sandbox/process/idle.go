@@ -29,7 +29,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 		return false, 0, err
 	}
 	next = Never
-	quiet := map[int]uint64{}
+	quiet, asleep := map[int]uint64{}, 0
 	var clock schedClock
 	for i := 0; i < len(pids); i++ {
 		tids, err := tracee.ListNumbers(pids[i], "task")
@@ -47,6 +47,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 			switch status.Get("State")[0] {
 			case 'Z', 'T':
 			case 'S':
+				asleep++
 				next = min(next, s.untilWake(tid, clocks, &clock))
 			default:
 				next = 0
@@ -58,7 +59,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.quiet = quiet
+	s.quiet, s.asleep = quiet, asleep
 	return true, next, nil
 }
 
@@ -154,7 +155,7 @@ func hasReceiveTimeout(tid, number int) bool {
 // nextTimer returns how long the captured sandbox would have done nothing, if left alone.
 func (c *capture) nextTimer() time.Duration {
 	c.sandbox.mu.Lock()
-	quiet, since := c.sandbox.quiet, c.sandbox.quietSince
+	quiet, since, sleepers := c.sandbox.quiet, c.sandbox.quietSince, c.sandbox.asleep
 	c.sandbox.mu.Unlock()
 	if !c.files.TCPQuietSince(since) {
 		return 0
@@ -168,8 +169,12 @@ func (c *capture) nextTimer() time.Duration {
 		case !seen || !t.sleep.interrupted || t.status.Uint("voluntary_ctxt_switches", 10) != switches+1:
 			return 0
 		default:
+			sleepers--
 			next = min(next, t.sleep.untilWake(t.TID, c.clocks))
 		}
+	}
+	if sleepers > 0 { // one has exited or stopped, which may be what another waits for
+		return 0
 	}
 	for _, p := range c.state.Processes {
 		for _, timer := range p.Timers {

@@ -153,6 +153,7 @@ type Sandbox struct {
 	sleeps     map[int]sleep    // by thread: the calls that restart_syscall stands for
 	quiet      map[int]uint64   // by thread: how often it had blocked when Idle last said yes
 	quietSince time.Time        // when that Idle began
+	asleep     int              // how many threads it found sleeping
 	copies     map[uint64]int   // by inode number: see keepsRetrying
 	tracings   map[int]tracing  // by thread
 	lastFiles  *fds.State
