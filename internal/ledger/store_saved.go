@@ -19,8 +19,10 @@ import (
 //   - A witness is deleted only once a later one has been published, or if it never will be.
 type savedWitnesses struct {
 	mu sync.Mutex
-	// own has been stored by this process, and is yet to be published.
+	// own has been stored by this process. It outlasts its publication, since a reply that etcd gave before that can arrive after it.
 	own Witness
+	// ownUntilMark says that own has been published, and so is dropped once the mark changes.
+	ownUntilMark bool
 	// published is as etcd last gave it, and markRev is the revision at which the latest mark was confirmed.
 	published kv.Pair
 	markRev   int64
@@ -35,6 +37,9 @@ func decodeSaved(p kv.Pair) Witness {
 func (s *savedWitnesses) note(published, mark kv.Pair) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.ownUntilMark && mark.Rev != s.markRev {
+		s.own, s.ownUntilMark = Witness{}, false
+	}
 	s.published, s.markRev = published, mark.Rev
 }
 
@@ -63,7 +68,7 @@ func (l *Ledger) StoreSavedWitness(ctx context.Context, store blob.Store, w Witn
 	s := &l.proof.saved
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.own = w
+	s.own, s.ownUntilMark = w, false
 	return nil
 }
 
@@ -89,7 +94,7 @@ func (l *Ledger) PublishWitness(ctx context.Context, inc *Incarnation, w Witness
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.own == w {
-		s.own = Witness{}
+		s.ownUntilMark = true
 	}
 	return nil
 }
