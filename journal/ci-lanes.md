@@ -89,3 +89,14 @@ That is far more crowded than CI. It took 27 min 24 s, and the tests used 7,000 
 | A build of `internal/sandbox` | Another job deleted files from Go's cache. |
 
 The first record comes from that trial, with its peaks raised by 30%, as crowding hides them.
+
+## Whole runs with both changes
+The bar was 18 minutes on 32 cores, and it is missed. The wide lanes fill the machine until the tenth minute, and the lanes that share cores begin only then. The record was not refreshed, so each new test has cores of its own.
+
+| Commit | Result |
+|---|---|
+| 7256e277 | **Stopped** after 23 minutes, beside other work at a load of up to 340. Two tests of `attack` had not followed the API. `failed_wipe_keeps_the_bytes` passed its minute on cores that QEMU also used; alone it takes 3 s. The race detector found [a read of a closed descriptor](as-a-container.md). |
+| ec11b264, nine suites | **Failed** in three lanes, beside the run above. Inspect's `test_page` passed its 180 s; it took 40 s in a later run. The bad replies of one test could end before its command read anything, so they now count from the first. The [budgets](budgets.md) were out of date. |
+| 882bd910 | **Failed** at once: three new tests of cgroup v2 were in no lane. |
+| a7e074f0 | **Failed** in one test, in 24 min 7 s: the check of the version did not allow for unreleased changes in the changelog. |
+| 55973e5d | **Failed** in two tests that had passed on a7e074f0, and was stopped after 20 minutes. Both faults were the product's: [a missed periodic save](bugs/parked-and-never-woken.md), and [a pause into a copy of the store](bugs/saves-at-a-wrong-endpoint.md). |

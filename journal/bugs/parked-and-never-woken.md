@@ -20,3 +20,9 @@ timeout. A sandbox whose loopback connection is full is never parked as idle. Th
 **Attempts to break it.** An independent review tried `TCP_CORK`, `SO_SNDTIMEO`, `accept` with `SO_RCVTIMEO`, a lingering `close`, `TCP_DEFER_ACCEPT`, `VTIME` with
 `readv` and `semtimedop`, in commands and background jobs. Those held. **One did not:** a loopback connection with a full window and `TCP_USER_TIMEOUT` times out in 4 s, and after a park had not in 20.
 That sandbox does wake: it is [another bug](backlog-crosses-at-a-restore.md), which has been fixed since.
+
+**A thread that exits just before the freeze.** In one run of CI, a sandbox that ran `while sleep 0.3; do ...; done` got no periodic save for a minute.
+The capture judges each thread that it has stopped against an earlier look. If `sleep` exits after its shell has been stopped in `wait4`, only the shell is left to judge, and it seems to wait for ever.
+A park uses the same answer, so by reading it could leave such a job standing until the next call. 0.2.0 has the same code.
+The capture now also counts the threads that were asleep, and reports work if one is missing. With twelve such loops around `sleep 0.003` for 28 s, three went unsaved for 9 s before the change, and none after it.
+That was one run each, and the machine was busier in the first. No test forces this order yet.

@@ -47,3 +47,8 @@ For the three forms: `TestNoSaveIsAcknowledgedAtAnEndpointThatBecomesAReplica`, 
 
 **CI-52, which the comparison caused.** In CI of 23483869, `TestSchedule` and `TestMainJobUnderTheSchedule` found 38 and 190 bytes left in the bucket: the objects of comparisons that a fault had cut short, which nothing deleted.
 They are now empty and under `comparisons/`, and a janitor deletes them after ten minutes (`TestWhatAComparisonOfEndpointsHasLeftIsSwept`, never seen to fail). Those two tests are unchanged, and count only bytes.
+
+**A late reply from etcd (OU-16).** `TestAStoreThatRestartsOnARecentCopyIsNoticed` failed once in CI: the host refused the copy for about half a second, and then acknowledged a pause in it.
+A host used to forget its last witness once it had published it, and rely on etcd's value. The reply to a renewal that etcd had served before the publication could arrive after it, and put the older value back.
+The host now keeps its own witness until the mark changes. This cause comes from reading: the failure was not reproduced, and no test forces that order yet.
+Reading also shows a second window, which is still open. A janitor that has listed the copy just before a witness is published can confirm its mark just after, and a later mark is taken to mean that the witness was found.
