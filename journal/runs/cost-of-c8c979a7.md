@@ -2,6 +2,7 @@
 
 [Admission by cores](../admission-by-cores.md) had the bar that group wait on `weight` be no worse than in 0.2.0 (7865d2df). **c8c979a7 misses that bar.**
 Its median run waited 15.9 s at p50 against 7.5 s, and 26.6 s at p99 against 11.4 s. It was worse in all three pairs, and the ranges do not overlap.
+[A second comparison](#with-and-without-the-limit-on-slots) found that lifting the limit on slots does not win the time back.
 
 ## Method
 Each run was `LIMIT=490 scripts/performance.sh run COMMIT ceph-in-ram weight 47 2742857622 --hurry`, with probes and two hosts of 16 GiB, on an otherwise idle AMD EPYC VM of 32 cores and 128 GiB.
@@ -50,9 +51,41 @@ The two runs that are closest in stolen time, with 73 and 92 core-seconds, waite
 Stolen time does not explain the spread of the new build's own runs: two lost nearly the same, and waited 36.0 and 14.1 s.
 
 **The cause was not found.** There are 68 commits between the builds, and these runs do not separate admission from the others, such as the account of lost time.
-The preemption's long wait for forks, and the p99 of a fork, suggest that starts queue. That is a guess, as no profile was taken. The next step is to time 8981ab50, which began admission by cores, against its parent, and to profile a host of each build.
+The preemption's long wait for forks, and the p99 of a fork, suggest that starts queue. That is a guess, as no profile was taken. The next section tests the limit on slots by itself.
 
 **Between 19% and 25% of the grades lost more than the default bound** of 1 s or a tenth of their time. The benchmark's calls set no bound, so they had neither the higher CPU weight nor the admission that a bounded command gets.
 How many would raise `Interrupted` with those was not measured. The driver counts all of the old build's grades as within the bound, but only because its hosts do not send the figure.
 
-Later commits were not timed. Among them, ecaafe9a changes the slots again, and 894af990 changes first writes.
+## With and without the limit on slots
+**The limit on slots does not appear to be the cause.** With the limit lifted, group wait at p99 and the hosts' CPU were worse in all three pairs, and one run failed.
+
+The builds were a7e074f0, and the same commit with `SlotsPerCore` raised from 1.5 to 1e6 in `internal/host/policy/settings.go`. That line leaves the admission of starts and the meter of lost time in place.
+Since c8c979a7, ecaafe9a had changed the slots again, and 894af990 had changed first writes.
+The command and the seed were as above, on a fresh VM of the same size whose disk sustained 3,052 MiB/s. The build with no limit went first, and the script and the driver of a7e074f0 measured both. There were no `smoke` runs of the builds beforehand, and no run was left out.
+
+| | No limit on slots | a7e074f0 |
+|---|---|---|
+| The run passed | Yes; yes; **no** | Yes; yes; yes |
+| Correct rollouts | 914; 914; 914 | 914; 914; 914 |
+| Wrong answers | 0; 0; 0 | 0; 0; 0 |
+| `Interrupted` | 0; 0; **273** | 0; 0; 0 |
+| Group wait p50, s | 26.5; 13.9; 173.6 | 9.2; 14.5; 19.6 |
+| Group wait p99, s | 36.3; 24.2; 191.1 | 14.1; 20.7; 33.1 |
+| Stolen CPU, core-seconds | 385; 11; 2,304 | 35; 271; 173 |
+| The hosts' CPU, core-seconds | 4,033; 3,490; 6,965 | 3,391; 3,432; 3,552 |
+| Correct rollouts per core-hour | 816; 943; 472 | 970; 959; 926 |
+| Fork 16 until answered p99, s | 7.4; 1.6; 73.6 | 4.2; 6.5; 18.8 |
+| The preemption's wait for forks under way, s | 7.6; 3.7; 0.0 | 0.0; 0.2; 15.7 |
+| Pause all, s | 25.9; 21.4; 42.1 | 17.9; 17.1; 22.5 |
+| Resume all, s | 10.5; 9.6; 15.1 | 8.9; 11.1; 10.1 |
+| Grades within the default `max_lost` | 753 of 1,154; 880 of 1,176; 471 of 1,016 | 1,062 of 1,220; 995 of 1,180; 1,008 of 1,252 |
+| The whole run, s | 338; 314; cut off at 490 | 317; 328; 336 |
+
+The failed run was cut off after its last rollout had been graded, and it also had one retry. The four interruptions that its report quotes all say that the store did not answer.
+So much CPU was stolen from it that it cannot show whether the missing limit or the VM was at fault.
+
+The best evidence is the second run with no limit. Only 11 core-seconds were stolen from it, and it still waited 13.9 s at p50 and used 3,490 core-seconds, which is more than any run of 7865d2df above.
+Stolen time varied widely and the ranges of the two builds overlap, so these runs do not prove that the limit shortens the wait. More grades were within the bound with it: 81% to 87%, against 46% to 75%.
+
+**a7e074f0 has not been shown to meet the bar.** Its median run waited 14.5 s at p50, against 7.5 s for 7865d2df, though on different VMs. The cause is still unknown.
+The report does not divide the hosts' CPU by role, so the next step is to profile a host of each build, beginning with the meter of lost time, and to time the admission of starts by itself.
