@@ -100,3 +100,4 @@ The bar was 18 minutes on 32 cores, and it is missed. The wide lanes fill the ma
 | 882bd910 | **Failed** at once: three new tests of cgroup v2 were in no lane. |
 | a7e074f0 | **Failed** in one test, in 24 min 7 s: the check of the version did not allow for unreleased changes in the changelog. |
 | 55973e5d | **Failed** in two tests that had passed on a7e074f0, and was stopped after 20 minutes. Both faults were the product's: [a missed periodic save](bugs/parked-and-never-woken.md), and [a pause into a copy of the store](bugs/saves-at-a-wrong-endpoint.md). |
+| 4dd3e3f4 | Passed in 24 min 7 s. |
