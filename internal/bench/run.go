@@ -229,10 +229,11 @@ func (r *run) do(ctx context.Context, call func(context.Context) error) error {
 
 // call runs a call and checks its answer.
 func (r *run) call(ctx context.Context, box *client.Sandbox, call work.Call) error {
-	return r.callAs(ctx, box, call, client.NewKey())
+	_, err := r.callAs(ctx, box, call, client.NewKey())
+	return err
 }
 
-func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, key string) error {
+func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, key string) (*api.Exit, error) {
 	result, err := patiently(ctx, r, func(ctx context.Context) (*client.Result, error) {
 		return box.Exec(ctx, &api.ExecRequest{Target: &api.Target{Key: key}, Script: call.Script, Stdin: call.Stdin}, client.Output{})
 	})
@@ -249,9 +250,9 @@ func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, k
 		err = call.Check(int(result.Exit.Code), result.Stdout, result.Stderr)
 	}
 	if err != nil {
-		return fmt.Errorf("%s in %s on %s: %w", call.Kind, box.ID, box.Host(), err)
+		return nil, fmt.Errorf("%s in %s on %s: %w", call.Kind, box.ID, box.Host(), err)
 	}
-	return nil
+	return result.Exit, nil
 }
 
 // countGrade records whether a grading command would have passed the default bound on lost time. The benchmark's calls set none.
