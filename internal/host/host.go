@@ -197,7 +197,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.pastLogs.Run(h.life)
 	go h.keepWitnesses()
 	go h.witnessSaves()
-	go h.publishWitnesses()
+	go h.sweepWitnesses()
 	h.salvaging.Go(h.inherit)          // only now, so that whoever hears of a loss finds this host to resume on
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()

@@ -110,7 +110,7 @@ func (h *Host) retire() {
 	// Retiring says that nothing runs here, so first make that true.
 	err := h.given.Ceiling.Kill(ctx)
 	if err == nil {
-		_ = h.witnesses.kept.publish(ctx, h.ledger, h.self) // the retirement reports an etcd that is away
+		_ = h.ledger.Renew(ctx, h.self, h.reportedLoad()) // it publishes the last save, and the retirement reports an etcd that is away
 		err = h.ledger.Retire(ctx, h.self.ID)
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -152,9 +153,7 @@ func (h *Host) storeWitness(since int64) error {
 	if err != nil {
 		return err
 	}
-	if needless := w.kept.add(next, followsSave); needless != "" {
-		go func() { _ = h.config.Store.Delete(h.life, needless) }() // or else a janitor does
-	}
+	w.kept.add(next, followsSave && h.ledger.Level() >= level.Four)
 	w.own.latest.Store(new(next.Name()))
 	w.took.Store(int64(time.Since(began)))
 	w.covered.Store(rev)

@@ -79,7 +79,9 @@ func witnessing(t *testing.T, do func(t *testing.T, h *Host, store *stuckStore, 
 			_, rev, err := records.RaiseWitness(ctx, h.self) // as a claim does
 			check(err)
 			do(t, h, store, rev)
-			synctest.Wait()
+			for range 2 {
+				h.witnesses.kept.sweep(ctx, records.PublishedWitness(), store)
+			}
 			names, err := blob.Names(ctx, dir, ledger.StoreMarkPrefix)
 			check(err)
 			if len(names) != 1 || !backup.Behind(names) || names[0] != *h.witnesses.own.latest.Load() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -199,10 +200,11 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	// makes inc look alive for longer.
 	txn := kv.Txn{
 		If:   inc.remembered(),
-		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey), kv.Get(savedKey)},
+		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey)},
 		Else: inc.whyForgotten(),
 	}
-	txn.Then = append(txn.Then, deletions...)
+	publication, asked := l.proof.newest.beginRenewal()
+	txn.Then = slices.Concat(txn.Then, deletions, publication, []kv.Op{kv.Get(savedKey)})
 	res, err := l.retryWithin(ctx, txn, timeout)
 	if err != nil {
 		return err
@@ -211,7 +213,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		return l.forgotten(ctx, inc, res.Replies)
 	}
 	l.noteLevel(res.Replies[2].One())
-	l.noteStoredMark(res.Replies[3].One(), res.Replies[4].One())
+	l.proof.newest.note(asked, res.Replies[3].One(), res.Replies[len(res.Replies)-1].One())
 	inc.noteClosed(abandoned)
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
