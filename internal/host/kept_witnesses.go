@@ -36,7 +36,8 @@ func (k *keptWitnesses) sweep(ctx context.Context, published ledger.Witness, sto
 	_ = blob.DeleteAll(ctx, store, k.needless) // or else a janitor does
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.needless = nil; len(k.all) == 0 {
+	k.needless = nil
+	if len(k.all) == 0 {
 		return
 	}
 	last := k.all[len(k.all)-1]

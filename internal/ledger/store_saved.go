@@ -94,7 +94,8 @@ func (n *newestObjects) note(asked uint64, storedMark, saved kv.Pair) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if asked != n.changes {
-		if mark = max(mark, n.mark); published.Before(n.published.Witness) {
+		mark = max(mark, n.mark)
+		if published.Before(n.published.Witness) {
 			published = n.published
 		}
 	}
