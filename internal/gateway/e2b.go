@@ -14,8 +14,8 @@ import (
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
-// selfPatience outlasts a failover, and leaves E2B's SDKs an answer before their own timeout.
-const selfPatience = 25 * time.Second
+// selfPatience outlasts a failover with the default lease, and leaves E2B's SDKs an answer before their own timeout.
+const selfPatience = 45 * time.Second
 
 // dockerPatience outlasts an outage of etcd that hosts ride out.
 const dockerPatience = 10 * time.Minute

@@ -56,6 +56,8 @@ type Config struct {
 	// Address is where other roles reach this host.
 	Address string
 	Dir     string
+	// Lease is how long sandboxes run on while the host reaches neither etcd nor the store. Below level 4, and if it is zero, it is ledger.ShortTerm.
+	Lease time.Duration
 	// CacheBytes bounds the chunk cache on disk.
 	CacheBytes int64
 	Keys       *wire.Keys
@@ -270,7 +272,8 @@ func (h *Host) join(ctx context.Context) (err error) {
 	member := ledger.Member{
 		Name: h.config.Name, Role: ledger.Host, Address: h.config.Address, Cores: uint32(runtime.NumCPU()), Class: h.runtime.Class(),
 	}
-	checked, err := h.ledger.CheckName(ctx, member)
+	h.term.predecessor = ledger.IncarnationID(warden.TakePredecessor(h.config.Dir, h.config.Address))
+	checked, err := h.ledger.CheckName(ctx, member, h.term.predecessor)
 	if err != nil {
 		return err
 	}
@@ -281,6 +284,7 @@ func (h *Host) join(ctx context.Context) (err error) {
 	if err := h.checkStore(ctx, looking); err != nil {
 		slog.Warn("the store has not been checked; nothing is saved or resumed until it has", "error", err)
 	}
+	member.Term = h.config.lease()
 	sent := warden.Now()
 	if h.self, err = h.ledger.Register(ctx, member); err != nil {
 		return err

@@ -105,7 +105,7 @@ func (h *Host) saveAll() error {
 }
 
 func (h *Host) retire() {
-	ctx, cancel := context.WithTimeout(context.Background(), h.self.Term/2)
+	ctx, cancel := context.WithTimeout(context.Background(), ledger.ShortTerm/2)
 	defer cancel()
 	// Retiring says that nothing runs here, so first make that true.
 	err := h.given.Ceiling.Kill(ctx)

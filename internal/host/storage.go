@@ -114,7 +114,7 @@ func (h *Host) awaitReserved(ctx context.Context) error {
 }
 
 func (h *Host) reserveStorage(unsaved, written uint64) bool {
-	ctx, cancel := context.WithTimeout(h.life, h.self.Term)
+	ctx, cancel := context.WithTimeout(h.life, ledger.ShortTerm)
 	defer cancel()
 	err := h.ledger.Reserve(ctx, h.self, unsaved, written)
 	if errors.Is(err, ledger.ErrFull) {

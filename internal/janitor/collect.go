@@ -128,7 +128,7 @@ func (j *Janitor) stopWithoutEtcd(ctx context.Context, stop func(error)) {
 			return
 		case <-time.After(recheckInterval):
 		}
-		asking, cancel := context.WithTimeout(ctx, ledger.DefaultTerm)
+		asking, cancel := context.WithTimeout(ctx, ledger.ShortTerm)
 		_, err := j.ledger.GetStoreMark(asking)
 		if cancel(); err != nil {
 			stop(api.Errorf(api.Unavailable, "the collection was ended, as etcd does not answer: %v", err))

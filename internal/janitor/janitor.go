@@ -300,7 +300,7 @@ func (j *Janitor) Measure(ctx context.Context, req *api.MeasureRequest) (*api.Me
 // Healthy fails while the janitor cannot reach etcd or the store, or has another problem. It never waits.
 func (j *Janitor) Healthy() error {
 	switch {
-	case j.ledger.Silence() > ledger.DefaultTerm:
+	case j.ledger.Silence() > ledger.ShortTerm:
 		return errors.New("the janitor cannot reach etcd")
 	case j.ledger.CheckQuota() != nil:
 		return j.ledger.CheckQuota()
