@@ -73,6 +73,7 @@ An *independent* check or review is one by a model that had not written what it 
 **The protocol**
 - [Committing to etcd](commit-protocol.md)
 - [Fencing a host](fencing.md)
+- [A lease of 30 s](long-lease.md)
 - [What a stale copy can still do](stale-copies.md)
 - [A failover beside a second fault](second-faults.md)
 - [Clocks that jump](clocks.md)
