@@ -19,7 +19,7 @@ from forkyard import AsyncClient, Client
 BINARY = Path(__file__).parents[3] / "bin" / "forkyard"
 GOROUTINES = Path(__file__).parents[3] / "scripts" / "goroutines.sh"
 
-# Tests of faults were written for the short lease, and would only wait longer with the default. `--host-lease` overrides this.
+# Tests of faults were written for the short lease, and would only wait longer with the default.
 os.environ["FORKYARD_HOST_LEASE"] = "5s"
 
 
