@@ -264,7 +264,7 @@ func (g *Group) tidySoon() {
 		g.mu.Unlock()
 		if g.life.Err() == nil {
 			g.sweepDisk()
-			g.disk.shrink()
+			g.disk.shrink(g.life)
 		}
 	})
 }
