@@ -28,7 +28,7 @@ const (
 // carryOut starts a plan's actions, and waits for none.
 func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 	l.runtime.LimitMemory(plan.Capacity)
-	l.runtime.RationReturns(plan.Returns)
+	l.runtime.LimitUnwritten(plan.MostUnwritten)
 	l.runtime.SlowFloods(plan.Shared)
 	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
 		go func() {

@@ -117,6 +117,8 @@ func (g *Governor) explainLocked(why policy.Reason) string {
 		return fmt.Sprintf("threads are short: %d of the host's %d are in use", last.Threads, last.MaxThreads)
 	case policy.DescriptorsShort:
 		return fmt.Sprintf("the host has %d sandboxes, and descriptors for %d", len(g.members), last.MaxSandboxes)
+	case policy.OffloadsBehind:
+		return "its programs write to memory faster than it can offload that"
 	case policy.CoresBusy:
 		return fmt.Sprintf("the host is busy, and other commands have its %d cores", last.Cores)
 	case policy.StartsBusy:

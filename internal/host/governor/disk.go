@@ -30,6 +30,8 @@ type diskAccount struct {
 	measuring sync.Mutex
 	// used is what anybody had of it at the last measurement, or was owed.
 	used atomic.Uint64
+	// unwritten is the offloaded memory that is owed room.
+	unwritten atomic.Uint64
 
 	mu sync.Mutex
 	// As last measured: what is not owed to sandboxes' files, and the most that pausing one would write.
@@ -50,7 +52,8 @@ func (d *diskAccount) measure(memory uint64) {
 	d.mu.Unlock()
 
 	// What is written back meanwhile is counted twice, and so never missed.
-	var owed, dirty, largest uint64
+	var dirty, largest uint64
+	owed := d.unwritten.Load()
 	members := g.list()
 	for _, m := range members {
 		f := m.Disks.Footprint()

@@ -101,9 +101,11 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	}
 	sample.Memory.Names = l.config.Sandboxes.Names()
 	sample.Memory.SharedInUse = l.measureShared()
-	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes()
+	sample.Memory.Unwritten = l.runtime.UnwrittenBytes()
+	l.disk.unwritten.Store(sample.Memory.Unwritten)
+	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes() + sample.Memory.Unwritten
 	// A pause on a full disk may have the memory that nobody holds, but for an eighth of all, and what it needs to reach the store.
-	l.config.Scratch.AllowMemory(pack.SpillMemory + less(sample.Memory.Limit/8*7, sandboxes.Private+services.Anonymous+sample.Memory.SharedInUse))
+	l.config.Scratch.AllowMemory(pack.SpillMemory + less(sample.Memory.Limit/8*7, sandboxes.Private+services.Anonymous+sample.Memory.Unwritten+sample.Memory.SharedInUse))
 	sample.Memory.SharedEvicted = l.runtime.SharedEvicted()
 	sample.Memory.Stalled = l.runtime.Frozen() + l.config.Sandboxes.MemoryStall()
 

@@ -92,6 +92,8 @@ const (
 	Compaction   Reason = "compaction"
 	LongIdle     Reason = "long_idle"
 
+	OffloadsBehind Reason = "offloads"
+
 	DiskShort          Reason = "disk"
 	MemoryAndDiskShort Reason = "memory_and_disk"
 	StorageShort       Reason = "storage"

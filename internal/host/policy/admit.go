@@ -216,6 +216,8 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 		switch {
 		case r.Kind == Command && !p.slotIsFree(r):
 			why = CoresBusy
+		case r.Kind == Command && p.waitsForOffloads(now, r):
+			why = OffloadsBehind
 		case r.Kind == Command || r.Kind == Wake:
 			why = p.judgeTurn(now, r, turns)
 			turns = cmp.Or(turns, why)

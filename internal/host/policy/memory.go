@@ -21,6 +21,9 @@ type memoryState struct {
 	stall float64
 	// offloadable is the memory of idle sandboxes that is about to be offloaded, or could be.
 	offloadable uint64
+	// leaving is the memory that offloads and the disk are about to free. passedAt is when a command last did not wait for that.
+	leaving  uint64
+	passedAt time.Duration
 	// perSandbox is the working set of the average sandbox that has been called lately.
 	perSandbox    uint64
 	droppedCopies time.Duration
@@ -51,10 +54,14 @@ func (p *Policy) readMemory(previous Sample) {
 
 	var largest, active, activeBytes uint64
 	var calls int
-	state.offloadable = 0
+	state.offloadable, state.leaving = 0, m.Unwritten
 	for i := range p.sample.Sandboxes {
 		s := &p.sample.Sandboxes[i]
 		largest = max(largest, s.Private)
+		p.history[s.ID].leaving = 0
+		if s.Acting == Offload {
+			p.noteLeaving(s)
+		}
 		if s.InCall || s.Queued {
 			calls++
 		}
@@ -112,9 +119,9 @@ func (p *Policy) workingSet() uint64 {
 	return m.Services + m.Private + m.SharedInUse
 }
 
-// hotSet is the working set once every idle sandbox has been offloaded. If this does not fit, nothing can help.
+// hotSet is the working set once every idle sandbox has been offloaded to the disk. If this does not fit, nothing can help.
 func (p *Policy) hotSet() uint64 {
-	return less(p.workingSet(), p.memory.offloadable) + p.queue.pledged.workingSet
+	return less(p.workingSet(), p.memory.offloadable+p.sample.Memory.Unwritten) + p.queue.pledged.workingSet
 }
 
 // overloaded reports whether the hot set leaves too little for files and for what is on its way to the disk. A family
@@ -307,10 +314,19 @@ func (st *step) offload() {
 	})
 	slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(b.Offloadable, a.Offloadable) })
 	for _, s := range written {
-		if st.freeing < need && st.count[Offload] < st.workers() && st.diskFits(s.Offloadable) {
+		if !st.diskFits(s.Offloadable) {
+			continue
+		}
+		st.noteLeaving(s)
+		if st.freeing < need && st.count[Offload] < st.workers() {
 			st.start(s, Offload, why)
 		}
 	}
+}
+
+func (p *Policy) noteLeaving(s *Sandbox) {
+	p.history[s.ID].leaving = s.Offloadable
+	p.memory.leaving += s.Offloadable
 }
 
 // dropCaches frees second copies, and what each sandbox's last call has left in the kernel's caches, once for each call.

@@ -15,9 +15,11 @@
 //	Low        drop second copies          offload idle sandboxes     park idle sandboxes
 //	                                                                  reclaim file names
 //	High       drop unattached files       drop cached file names     refuse forks; move to storage if the disk is spent
+//	(halfway)                              commands wait for offloads
 //	Critical   drop files, idle families   park the long idle;        park busy sandboxes; commands and wakes take turns
 //	                                       refuse new groups
-//	Emergency  offloaded pages wait to come back
+//	(halfway)  offload at once             offloads wait for the disk
+//	Emergency                                                         pauses capture one sandbox at a time
 //
 // Invariants:
 //   - A sandbox has at most one slow action under way, and what that will free is not asked for a second time.
@@ -60,6 +62,8 @@ type history struct {
 	// private is as last sampled, and evictedBytes what that was when it was last parked for memory.
 	private, evictedBytes uint64
 	turn                  turn
+	// leaving is its part of memoryState.leaving.
+	leaving uint64
 	// hindered is as last sampled.
 	hindered time.Duration
 	// commands counts those that are under way.
@@ -101,8 +105,8 @@ type Plan struct {
 
 	// Capacity is the private memory at which sandboxes must be frozen, to leave a pause what it needs.
 	Capacity uint64
-	// Returns is how much offloaded memory may begin to come back before the next Step.
-	Returns uint64
+	// MostUnwritten is how far Memory.Unwritten may grow. Beyond that, offloads wait for the disk.
+	MostUnwritten uint64
 	// Pauses is how many sandboxes there is memory to capture for a pause at once.
 	Pauses int
 	// Shared says that several sandboxes have lately been called, so that one's flood of output could delay another.
@@ -150,7 +154,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.plan.Granted = p.grant(sample.Now)
 	step.plan.Reclaim = p.reclaim()
 	step.plan.Capacity = p.memory.capacity
-	step.plan.Returns = step.returns()
+	step.plan.MostUnwritten = p.mostUnwritten()
 	step.plan.Pauses = p.pauses()
 	step.plan.Shared = p.shared()
 	step.plan.Readings = p.readings()

@@ -61,7 +61,7 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 		m := &s.host.Memory
 		scan(t, d.CmdArgs, map[string]any{
 			"limit": &m.Limit, "ceiling": &m.Ceiling, "used": &m.Used, "services": &m.Services, "shared": &m.SharedInUse,
-			"names": &m.Names, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
+			"unwritten": &m.Unwritten, "names": &m.Names, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
 			"disk-used": &s.host.DiskUsed, "store-used": &s.host.StoreUsed,
 			"max-sandboxes": &s.host.MaxSandboxes,
 		})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -22,7 +23,13 @@ type testDisk struct {
 
 func newTestDisk(t *testing.T) *testDisk {
 	t.Helper()
-	d := &testDisk{&disk{dir: t.TempDir()}, t, rand.NewChaCha8([32]byte{}), map[uint32][]byte{}}
+	fd, err := unix.MemfdCreate("backlog", unix.MFD_CLOEXEC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := os.NewFile(uintptr(fd), "backlog")
+	t.Cleanup(func() { file.Close() })
+	d := &testDisk{&disk{dir: t.TempDir(), backlog: &backlog{file: file}}, t, rand.NewChaCha8([32]byte{}), map[uint32][]byte{}}
 	t.Cleanup(d.close)
 	return d
 }
@@ -77,9 +84,9 @@ func TestDamageToTheDiskIsFound(t *testing.T) {
 		block, giveBack := borrow(1)
 		defer giveBack()
 		for _, at := range []int{0, 1, 100} {
-			_, err := unix.Pread(*d.fd, block, pageSize)
+			_, err := unix.Pread(int(d.file.Fd()), block, pageSize)
 			block[at]++
-			if _, writeErr := unix.Pwrite(*d.fd, block, pageSize); errors.Join(err, writeErr) != nil {
+			if _, writeErr := unix.Pwrite(int(d.file.Fd()), block, pageSize); errors.Join(err, writeErr) != nil {
 				t.Fatal(err, writeErr)
 			}
 			if err := d.check(map[uint32][]byte{whole: d.pages[whole]}); err != nil {
@@ -89,11 +96,11 @@ func TestDamageToTheDiskIsFound(t *testing.T) {
 				t.Errorf("a page that was damaged at byte %d gave %v", at, err)
 			}
 			block[at]--
-			if _, err := unix.Pwrite(*d.fd, block, pageSize); err != nil {
+			if _, err := unix.Pwrite(int(d.file.Fd()), block, pageSize); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if err := unix.Ftruncate(*d.fd, pageSize); err != nil {
+		if err := unix.Ftruncate(int(d.file.Fd()), pageSize); err != nil {
 			t.Fatal(err)
 		}
 		if err := d.check(d.pages); !errors.Is(err, ErrDamaged) {
@@ -150,7 +157,7 @@ func TestMostlyDeadBundlesAreRewritten(t *testing.T) {
 func TestAReaderFindsAPageThatHasMoved(t *testing.T) {
 	d := newTestDisk(t)
 	slot := d.add(bundlePages, 1, pageSize)[3]
-	fd, reads, err := d.locate([]slotRead{{slot, make([]byte, pageSize)}})
+	reads, err := d.locate([]slotRead{{slot, make([]byte, pageSize)}})
 	if err != nil || d.anyMoved(reads) {
 		t.Fatal("it has moved by itself, or", err)
 	}
@@ -160,7 +167,7 @@ func TestAReaderFindsAPageThatHasMoved(t *testing.T) {
 	}
 	d.tidy()
 	d.add(bundlePages, 1, pageSize)
-	if err := readBundles(t.Context(), fd, reads); !errors.Is(err, ErrDamaged) || !d.anyMoved(reads) {
+	if err := d.readBundles(t.Context(), reads); !errors.Is(err, ErrDamaged) || !d.anyMoved(reads) {
 		t.Errorf("reading where it was gave %v", err)
 	}
 	if err := d.check(d.pages); err != nil {

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A disk takes up no more than twice the size of its pages, and spareBytes. No write may be under way during these methods.
+// A disk takes up no more than twice the size of its pages, and spareBytes. No call of write may be under way during these methods.
 
 // sweep frees the slots that are not used, and the bundles that have no others.
 func (d *disk) sweep(used []bool) {
@@ -37,12 +37,18 @@ func (d *disk) livePagesLocked() (byBundle []uint64, bytes uint64) {
 func (d *disk) freeDeadLocked() {
 	live, _ := d.livePagesLocked()
 	var blocks []Range
+	wanted := map[*lateWrite]bool{}
 	for i, b := range d.bundles {
 		if live[i] == 0 {
 			d.bundles[i] = nil
 		} else {
-			blocks = append(blocks, b.blocks())
+			blocks, wanted[b.late] = append(blocks, b.blocks()), true
 		}
+	}
+	d.late = slices.DeleteFunc(d.late, func(w *lateWrite) bool { return w.over.Load() })
+	for _, w := range d.late {
+		w.unwanted.Store(!wanted[w])
+		blocks = append(blocks, w.Range) // it may be on its way there
 	}
 	slices.SortFunc(blocks, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
 	d.free = nil
@@ -69,7 +75,7 @@ func (d *disk) shrink(ctx context.Context) {
 	}
 	d.mu.Lock()
 	d.freeDeadLocked()
-	fd, holes, end := *d.fd, slices.Clone(d.free), d.end
+	fd, holes, end := int(d.file.Fd()), slices.Clone(d.free), d.end
 	d.mu.Unlock()
 	// If these fail, the room is used again all the same.
 	_ = unix.Ftruncate(fd, int64(end))

@@ -43,8 +43,6 @@ type Group struct {
 	onShortage      func() (done func())
 	stop            func(context.Context, func())
 	feeding         atomic.Bool
-	// hadRation is set from the first sweep until the next offload.
-	hadRation atomic.Bool
 
 	// offloading is held while slots are being written, or freed.
 	offloading sync.Mutex

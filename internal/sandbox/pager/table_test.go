@@ -3,8 +3,8 @@ package pager
 import (
 	"bytes"
 	"maps"
-	"testing"
 	"pgregory.net/rapid"
+	"testing"
 )
 
 func pagesFrom(first, end uint64) Range { return Range{Start: first * pageSize, End: end * pageSize} }
