@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
@@ -115,7 +116,7 @@ func (v *View) Contents() Contents {
 // compareWritten gives back to the base the pages that have been written, and ended as they began or within a delta
 // of that. Such is the lot of most pages of an interpreter that counts references.
 func (st *Stopped) compareWritten(_ context.Context, b batch) error {
-	_, changes, giveBack, err := st.read(b)
+	_, changes, giveBack, err := st.read(b, tracee.ReadRanges)
 	giveBack()
 	st.space.commit(slices.DeleteFunc(changes, func(c change) bool { return !c.near() }))
 	return err
