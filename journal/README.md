@@ -106,13 +106,14 @@ An *independent* check or review is one by a model that had not written what it 
 - [Pausing and resuming 330,000 sandboxes](preemption.md)
 - [Thousands of sandboxes on one kernel](scale-kernel.md)
 - [A restore's plan](restore-plans.md); [overlapping waits](overlapping-waits.md); [warm branches](warm-branches.md)
-- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md) (taken out); [cloned files](cloned-files.md) (not in the tree)
+- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md); [cloned files](cloned-files.md) (not in the tree)
 - [One record for a group](group-records.md)
 - [A cold resume, wait by wait](cold-resume.md)
 - [Buffers in huge pages](huge-buffers.md)
 - [Many calls on one connection](mux.md)
 - [The pause and the resume of a full host](preemption-of-a-full-host.md)
-- [Keeping a full host short of its hard limit](short-of-the-limit.md)
+- [Keeping a full host short of its hard limit](short-of-the-limit.md), whose ration is replaced by
+- [Writing offloads in the background, and a host that does not collapse](write-behind.md)
 - [Fewer trips to etcd for a host's wave](waves.md)
 
 **Adoption**

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 //go:embed testdata/random_pages.c testdata/random_pool.c
@@ -68,7 +69,7 @@ func (w *memoryWalk) run(t *testing.T, moves int) {
 			t.Logf("with a limit of %d MiB, after %v", w.spec.GetLimits().GetMemoryMb(), history)
 		}
 	}()
-	all := strings.Fields("pause park snapshot snapshot fork fork sibling offload offload offload offload cut-snapshot cut-snapshot cut-offload cut-park evict")
+	all := strings.Fields("pause park snapshot snapshot fork fork sibling offload offload offload offload cut-snapshot cut-snapshot cut-offload cut-park evict slow-offload slow-offload")
 	w.goesOn()
 	for range moves {
 		time.Sleep(time.Duration(w.random.IntN(1<<w.random.IntN(10))) * time.Millisecond)
@@ -126,6 +127,10 @@ func (w *memoryWalk) take(move string) {
 		}
 	case "cut-offload":
 		_ = w.OffloadNow(short) // it may or may not be in time
+	case "slow-offload": // its pages stay in the backlog during the next moves
+		y.LimitUnwritten(1 << 30)
+		holdWrites(time.Duration(w.random.IntN(1000)) * time.Millisecond)
+		check(t, w.OffloadNow(t.Context()))
 	case "cut-park":
 		_ = w.Park(short) // likewise
 	case "evict":
@@ -133,5 +138,16 @@ func (w *memoryWalk) take(move string) {
 			freed, _ = y.pager.Evict(1, time.Now())
 		}
 		check(t, y.env.Chunks.Evict(cache.Eviction{}))
+	}
+}
+
+// holdWrites takes the turns at the disk that are free, and gives them back after a while.
+func holdWrites(d time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Millisecond)
+	defer cancel()
+	for ctx.Err() == nil {
+		if done, err := pagecache.Writing(ctx); err == nil {
+			time.AfterFunc(d, done)
+		}
 	}
 }
