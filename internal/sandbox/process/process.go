@@ -148,14 +148,13 @@ type Sandbox struct {
 	// bases are the pager's files that are mapped, each with the offsets at which it stands for a program's data.
 	// The map is replaced, never changed.
 	bases      map[fileID]pages
-	loads      []load           // see LoadShared
-	trackers   map[int]*tracker // by process
-	sleeps     map[int]sleep    // by thread: the calls that restart_syscall stands for
-	quiet      map[int]uint64   // by thread: how often it had blocked when Idle last said yes
-	quietSince time.Time        // when that Idle began
-	asleep     int              // how many threads it found sleeping
-	copies     map[uint64]int   // by inode number: see keepsRetrying
-	tracings   map[int]tracing  // by thread
+	loads      []load              // see LoadShared
+	trackers   map[int]*tracker    // by process
+	sleeps     map[int]sleep       // by thread: the calls that restart_syscall stands for
+	quiet      map[int]quietThread // by thread, when Idle last said yes
+	quietSince time.Time           // when that Idle began
+	copies     map[uint64]int      // by inode number: see keepsRetrying
+	tracings   map[int]tracing     // by thread
 	lastFiles  *fds.State
 	empties    map[uint64]bool      // for fds, under the gate
 	readings   map[int]clockReading // by thread, under the gate
