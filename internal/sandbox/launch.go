@@ -82,6 +82,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
 	s.run = r
+	s.reading.activateLocked()
 	s.residentSince = time.Now()
 	network := s.network
 	s.mu.Unlock()

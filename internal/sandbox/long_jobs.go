@@ -41,7 +41,7 @@ func (rt *Runtime) watchLongJobs(ctx context.Context) {
 		elapsed, before := time.Since(last), jobs
 		last, jobs = time.Now(), map[*run]longJob{}
 		others := -allCPU
-		allCPU = time.Duration(rt.cfg.Ceiling.CPUMicros()) * time.Microsecond
+		allCPU = rt.cfg.Ceiling.CPUTime()
 		others += allCPU
 		var known []*run
 		for _, s := range rt.list() {
@@ -51,7 +51,7 @@ func (rt *Runtime) watchLongJobs(ctx context.Context) {
 			}
 			was, seen := before[r]
 			job := longJob{
-				cpu:    time.Duration(r.jail.Cgroup().CPUMicros()) * time.Microsecond,
+				cpu:    r.jail.Cgroup().CPUTime(),
 				wanted: r.runnable(min(int(s.limits.Cpus), runtime.NumCPU())), turnEnds: was.turnEnds,
 			}
 			if jobs[r] = job; seen {

@@ -39,7 +39,7 @@ type threadWatch struct {
 
 // look brings w up to date. A thread that has not run is as it was, so a sandbox that sleeps costs one read.
 func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.Look {
-	look, used := stall.Look{Elapsed: elapsed}, time.Duration(r.jail.Cgroup().CPUMicros())*time.Microsecond
+	look, used := stall.Look{Elapsed: elapsed}, r.jail.Cgroup().CPUTime()
 	if look.Used = max(used-w.used, 0); look.Used == 0 && !w.awake {
 		return look
 	}

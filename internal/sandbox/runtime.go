@@ -109,6 +109,7 @@ type Runtime struct {
 	stalls   *stall.Tracker
 	health   *health.Monitor
 	grown    hostGrowth
+	arrivals arrivals
 	// trialBytes is the memory that trials have claimed.
 	trialBytes atomic.Int64
 	// capacity is for LimitMemory, and frozen for Frozen in nanoseconds.
@@ -254,11 +255,14 @@ func (rt *Runtime) add(s *Sandbox) error {
 		return ErrClosed
 	}
 	rt.sandboxes[s] = struct{}{}
+	rt.arrivals.add(&s.reading)
 	rt.work.Add(1)
 	return nil
 }
 
 func (rt *Runtime) remove(s *Sandbox) {
+	s.reading.freed.Store(true)
+	s.reading.activate() // so that the meter lets go of it
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	delete(rt.sandboxes, s)

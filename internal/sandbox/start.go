@@ -171,7 +171,7 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 	s.clock.start(state, s.level, opts.FromImage)
 	s.Resources.inheritedCPUMicros = state.CpuUs
 	s.grown = ownGrowth{host: &rt.grown}
-	s.reading = reading{sandbox: s, at: time.Now(), status: rt.health.Status()}
+	s.reading = reading{sandbox: s, at: time.Now(), activeAt: time.Now(), status: rt.health.Status()}
 	return s
 }
 

@@ -49,7 +49,7 @@ type Group struct {
 
 // counters are the counts that the kernel cannot reset.
 type counters struct {
-	cpuMicros    uint64
+	cpu          time.Duration
 	refusedForks uint64
 }
 

@@ -42,7 +42,7 @@ func (s *Spares) Child(parent *Group, name string) (*Group, error) {
 		return parent.Child(name)
 	}
 	spare.parent = parent
-	spare.inherited = counters{cpuMicros: spare.CPUMicros(), refusedForks: spare.RefusedForks()}
+	spare.inherited = counters{cpu: spare.CPUTime(), refusedForks: spare.RefusedForks()}
 	return spare, nil
 }
 
