@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -139,7 +140,7 @@ func (health *Health) Check() error {
 // logProblems logs the problems whenever they change.
 func (h *Host) logProblems() {
 	var last []string
-	for sleep(h.life, time.Second) {
+	for tick.Sleep(h.life, time.Second) {
 		now := h.problems()
 		switch {
 		case slices.Equal(now, last):

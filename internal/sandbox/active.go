@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/health"
@@ -46,12 +47,18 @@ func (g *reading) activate() {
 type arrivals struct {
 	mu   sync.Mutex
 	list []*reading
+	// attended counts the sandboxes that are active, or that rest with a running command.
+	attended atomic.Int64
 }
+
+// Idle reports whether all sandboxes rest, and none has a running command.
+func (rt *Runtime) Idle() bool { return rt.arrivals.attended.Load() == 0 }
 
 func (a *arrivals) add(g *reading) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.list = append(a.list, g)
+	a.attended.Add(1)
 }
 
 func (a *arrivals) take() (list []*reading) {
@@ -59,6 +66,13 @@ func (a *arrivals) take() (list []*reading) {
 	defer a.mu.Unlock()
 	list, a.list = a.list, nil
 	return list
+}
+
+// recount is told how many the meter has, beside those that it has yet to take.
+func (a *arrivals) recount(taken int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.attended.Store(int64(taken + len(a.list)))
 }
 
 // An activeSet belongs to the meter's loop.
@@ -110,8 +124,12 @@ func (set *activeSet) update(status *health.Status) {
 		if g.run == nil { // it has had no processes
 			set.unwatched.skipOver(g)
 		}
+		if g.run != nil && !g.sandbox.inCall() { // a call has done this
+			g.run.limiter.LookSoon()
+		}
 		set.active = append(set.active, g)
 	}
+	set.rt.arrivals.recount(len(set.active) + len(set.watched.members))
 }
 
 // rest reports whether g has come to rest, which it does once it has done nothing for a stall.JobInterval.
@@ -120,13 +138,15 @@ func (set *activeSet) rest(g *reading) bool {
 	if g.threads.awake || g.look.Restoring || g.at.Sub(s.rt.began)-time.Duration(g.lastRan.Load()) < stall.JobInterval {
 		return false
 	}
-	s.mu.Lock()
-	rests := s.calls == 0 && s.parking.wakes == 0 && s.run == g.run && g.at.Sub(g.activeAt) >= stall.JobInterval
-	if rests {
-		set.rests++
-		g.rest.Store(set.rests)
+	if !g.whileQuiet(func() {}) {
+		return false
 	}
-	s.mu.Unlock()
+	s.Disks.atRest.Store(s.DiskBytes())
+	if g.run != nil {
+		g.run.memory.Touch(s.IdleSince()) // noteUse leaves it out from here on
+	}
+	set.rests++
+	rests := g.whileQuiet(func() { g.rest.Store(set.rests) })
 	switch {
 	case !rests || g.run == nil:
 	case s.stalls.Charging():
@@ -135,6 +155,18 @@ func (set *activeSet) rest(g *reading) bool {
 		set.unwatched.members[g] = struct{}{}
 	}
 	return rests
+}
+
+// whileQuiet calls f under Sandbox.mu, and reports true, unless anything from outside has come since well before the last look.
+func (g *reading) whileQuiet(f func()) bool {
+	s := g.sandbox
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	quiet := s.calls == 0 && s.parking.wakes == 0 && s.run == g.run && g.at.Sub(g.activeAt) >= stall.JobInterval
+	if quiet {
+		f()
+	}
+	return quiet
 }
 
 // findRunning activates the resting sandboxes that have used CPU, among those that are due for a look.
@@ -158,7 +190,6 @@ func (set *activeSet) findRunning(status *health.Status) {
 			for g := range group.members {
 				if g.run.jail.Cgroup().CPUTime() != g.threads.used {
 					g.activate()
-					g.run.limiter.LookSoon()
 					group.remove(g)
 					g.overdue = true
 				}

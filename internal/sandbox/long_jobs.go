@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -30,14 +31,7 @@ type longJob struct {
 func (rt *Runtime) watchLongJobs(ctx context.Context) {
 	var jobs map[*run]longJob
 	var allCPU time.Duration
-	ticker := time.NewTicker(longJobInterval)
-	defer ticker.Stop()
-	for last := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for last := time.Now(); tick.Sleep(ctx, longJobInterval); {
 		elapsed, before := time.Since(last), jobs
 		last, jobs = time.Now(), map[*run]longJob{}
 		others := -allCPU
@@ -45,6 +39,9 @@ func (rt *Runtime) watchLongJobs(ctx context.Context) {
 		others += allCPU
 		var known []*run
 		for _, s := range rt.list() {
+			if s.Rest() != 0 {
+				continue
+			}
 			r := s.current()
 			if r == nil || r.jail.Priority() != jail.Background {
 				continue

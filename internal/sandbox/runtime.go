@@ -46,6 +46,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -187,7 +188,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
-	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk, Store: cfg.Store})
+	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Idle: rt.Idle, Disk: cfg.Disk, Store: cfg.Store})
 	rt.files = files.NewHost(cfg.StreamMemory)
 	rt.services = rt.newServiceHost()
 	rt.commands = command.NewHost(cfg.Ceiling, cfg.StreamMemory, cfg.Dir, cfg.AdmitCapture)
@@ -353,15 +354,8 @@ func (rt *Runtime) failedReads(ctx context.Context) (int64, error) {
 const threadsInterval = 100 * time.Millisecond
 
 func (rt *Runtime) watchThreads(ctx context.Context) {
-	ticker := time.NewTicker(threadsInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if !rt.commands.Crowded() {
+	for tick.Sleep(ctx, threadsInterval) {
+		if rt.Idle() || !rt.commands.Crowded() {
 			continue
 		}
 		for _, s := range rt.list() {

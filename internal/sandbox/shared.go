@@ -47,6 +47,9 @@ func (rt *Runtime) UnwrittenBytes() uint64 { return rt.pager.UnwrittenBytes() }
 // noteUse tells the pager when each sandbox was last in a call, since pages that are mapped cause no faults.
 func (rt *Runtime) noteUse() {
 	for _, s := range rt.list() {
+		if s.Rest() != 0 {
+			continue
+		}
 		if r := s.current(); r != nil {
 			r.memory.Touch(s.IdleSince())
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 const (
@@ -290,7 +291,7 @@ func (g *Governor) Drain(ctx context.Context) error {
 		if promised == 0 {
 			return nil
 		}
-		if !sleep(ctx, tick) {
+		if !sleep(ctx, tick.Interval) {
 			return ctx.Err()
 		}
 	}
@@ -301,7 +302,7 @@ func (g *Governor) Drain(ctx context.Context) error {
 // the pause is alone: bytes may overstate it, and scratch stops short of what others have written.
 func (g *Governor) AdmitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {
 	for !g.countPause(1) {
-		if !sleep(ctx, tick/5) {
+		if !sleep(ctx, tick.Interval/5) {
 			return nil, ctx.Err()
 		}
 	}

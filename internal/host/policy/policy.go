@@ -119,8 +119,10 @@ type Plan struct {
 
 // Watch names what is too costly to measure all the time.
 type Watch struct {
-	// Memory is each sandbox's memory, and the host's at every tick.
+	// Memory is each sandbox's memory.
 	Memory bool
+	// Closely is the host at every tick, and also the memory of sandboxes that have not run.
+	Closely bool
 	// Growth is each sandbox's size, at every measurement of the disk.
 	Growth bool
 	// ActiveWithin is how lately a family must have been called to count towards Memory.SharedInUse.
@@ -160,6 +162,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.plan.Readings = p.readings()
 	step.plan.Watch = Watch{
 		Memory:       p.usedLately(Low) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[Low]/2 || len(p.queue.waiting) > 0,
+		Closely:      p.usedLately(High) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[High] || step.freeing > 0 || len(p.queue.waiting) > 0,
 		Growth:       p.roomIsShort(),
 		ActiveWithin: p.activeWithin(),
 	}

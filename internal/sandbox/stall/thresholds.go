@@ -1,11 +1,15 @@
 package stall
 
-import "time"
+import (
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
+)
 
 // These are all the thresholds of rule 9. docs/promises.md gives them in words, and journal/one-meter.md says why each is as it is.
 const (
 	// Interval is how often the host's parts, and the threads of each sandbox that has a command, are looked at.
-	Interval = 50 * time.Millisecond
+	Interval = tick.Interval
 	// JobInterval is the same for a sandbox with no command, while neither it nor its host has trouble.
 	JobInterval = time.Second
 
