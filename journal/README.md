@@ -66,6 +66,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [A full host again: why they were slower](full-host-again.md)
 - [A rig for the full host](host-rig.md)
 - [A slice of the fleet on one machine](slice.md)
+- [An idle sandbox costs nothing](idle-cost.md)
 - [Paper hosts: what they need from the host](paper-hosts.md)
 - [A second attack review: the pager, the stubs and the network device](runs/attack-review-2.md)
 - [A third attack review: builds, ports, reused disks, `/dev` and deltas](runs/attack-review-3.md)
