@@ -27,6 +27,9 @@ func nearest(d time.Duration) time.Time {
 	defer coming.Unlock()
 	now := time.Now()
 	coming.ticks = slices.DeleteFunc(coming.ticks, func(at time.Time) bool { return !at.After(now) })
+	if len(coming.ticks) > 0 && coming.ticks[0].Sub(now) > 2*Interval { // they are of another clock, as in testing/synctest
+		coming.ticks = nil
+	}
 	earliest, last := now.Add(d-Interval/2), now
 	for i := 0; ; i++ {
 		if i == len(coming.ticks) {
