@@ -35,7 +35,8 @@ func (h *Host) guardStorage() {
 		unsaved := load.MemoryUsed + h.scratch.Bytes()
 		exact := h.livesOnItsGrant()
 		for _, in := range h.instances() {
-			if unsaved += in.OffloadedBytes(); exact {
+			unsaved += in.OffloadedBytes()
+			if exact {
 				unsaved += in.DiskBytes()
 			} else {
 				unsaved += in.Disks.RecentBytes()
