@@ -143,7 +143,7 @@ type Host struct {
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
 // Any other return means that the sandboxes must be killed.
 func Run(ctx context.Context, config Config, given *warden.Daemon) error {
-	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Keeper: given.Keeper, Whole: given.Whole, Ceiling: given.Ceiling}
+	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Keeper: given.Keeper, Whole: given, Ceiling: given.Ceiling}
 	return run(ctx, config, kept, func(h *Host) error { return h.open(given) })
 }
 
@@ -249,7 +249,7 @@ func (h *Host) open(given *warden.Daemon) (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = gov.AdmitWake, gov.AdmitCapture, gov.AdmitTrial
-	config.WriteFits = gov.WriteFits
+	config.WriteFits, config.PlaceImageServer = gov.WriteFits, given.PlaceImageServer
 	config.Keeper, config.Disk, config.Store = given.Keeper, h.disk, &h.store
 	config.Level = h.ledger.Level
 	config.Fenced = func() bool { return !given.Fence.Open() }

@@ -59,6 +59,8 @@ type Config struct {
 	Dir string
 	// Ceiling is the group that all sandboxes run beneath. Set its limit, and read it, first: the Runtime raises it.
 	Ceiling *cgroup.Group
+	// PlaceImageServer is as in disk.Config.
+	PlaceImageServer func(pid int) error
 	// Files serves snapshots. The Runtime consumes its Failures.
 	Files   *lazyfs.Client
 	Chunks  *cache.Cache
@@ -171,6 +173,8 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		return nil, err
 	}
 	disks, err := disk.NewPool(disk.Config{
+		PlaceImageServer: cfg.PlaceImageServer,
+
 		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(min(ready, 16), ready/2, 1),
 	})
 	if err != nil {
@@ -298,7 +302,7 @@ func (rt *Runtime) WaitForStore() { rt.waitsForStore.Store(true) }
 func (rt *Runtime) failOwner(f lazyfs.Failure) {
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {
-		if s.Disks.awaits(owner, f.Paths) {
+		if d := s.Disks.current(); s.Disks.awaits(owner, f.Paths) || d != nil && d.IsReader(f.PID) {
 			s.giveUpReading(f.Err, s.end)
 		}
 	}

@@ -278,6 +278,9 @@ func (s *Sandbox) end(reason error) {
 func (s *Sandbox) free() {
 	defer panics.Recover(func(error) {}) // it has ended already
 	defer s.rt.remove(s)
+	if d := s.Disks.current(); d != nil {
+		d.GiveUpClones()
+	}
 	_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context
 	defer s.gate.Release(wholeGate)
 	s.mu.Lock()

@@ -14,6 +14,9 @@ import (
 // sandboxes' ceiling, so that they can still act when it is reached (rule 7).
 type groups struct {
 	whole, services, sandboxes *cgroup.Group
+	// whole is the child of own that has name.
+	own  *cgroup.Group
+	name string
 	// heap is where the daemon should collect garbage rather than grow. At the
 	// host's limit its system calls fail. Only small hosts come near this.
 	heap uint64
@@ -32,7 +35,7 @@ func ceilingFor(memory uint64) uint64 {
 }
 
 func makeGroups(own *cgroup.Group, name string, config Config) (g *groups, err error) {
-	g = &groups{}
+	g = &groups{own: own, name: name}
 	open := func() (err error) {
 		if g.whole, err = own.Child(name); err == nil {
 			g.services, err = g.whole.Child("services")
@@ -56,7 +59,7 @@ func makeGroups(own *cgroup.Group, name string, config Config) (g *groups, err e
 	}
 	if err == nil {
 		err = errors.Join(
-			g.whole.SetCeiling(whole),
+			g.whole.SetCeiling(whole-whole/imagesShare),
 			g.sandboxes.SetCeiling(ceilingFor(config.Memory)),
 			g.sandboxes.SetProcesses(config.Processes),
 			// Every sandbox waits for the daemon and lazyfs, and so does the fence.

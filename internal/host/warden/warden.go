@@ -86,6 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer lineage.file.Close()
+	defer func() { err = errors.Join(err, removeImagesGroup(own, name)) }()
 	defer lineage.dropBequests()
 	for {
 		started := time.Now()
@@ -281,7 +282,7 @@ func spawn(name string, args []string, groups *groups, heap uint64, ended chan<-
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
 	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // an operator's wins
 	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
-	cmd.Env = append(cmd.Env, servicesVariable+"="+groups.services.Name())
+	cmd.Env = append(cmd.Env, servicesVariable+"="+groups.services.Name(), ownVariable+"="+groups.own.Name(), nameVariable+"="+groups.name)
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Pdeathsig:  unix.SIGKILL,
 		Cloneflags: unix.CLONE_NEWNS, // its mounts go with it

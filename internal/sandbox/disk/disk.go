@@ -91,7 +91,9 @@ func (p *Pool) attach(ctx context.Context, tree snapshot.Tree, size int64, users
 		return nil, err
 	}
 	d := &Disk{pool: p, tree: tree, lower: lower, overlay: -1, last: new(layer)}
-	if d.upper, err = p.take(shapeFor(size, tree.MaxIno())); err != nil {
+	shape := shapeFor(size, tree.MaxIno())
+	shape.clones = lower.MayHaveLargeFiles
+	if d.upper, err = p.take(shape); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: make upper layer: %w", err), lower.Close())
 	}
 	d.device = d.upper.device
@@ -294,6 +296,7 @@ func (d *Disk) Close() error {
 		return nil
 	}
 	failures().watch(d.upper.number, nil)
+	d.upper.giveUpClones()
 	d.pool.discard(d.upper, d.overlay)
 	d.remember(new(layer))
 	d.upper = nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,7 +17,7 @@ import (
 )
 
 // Overlayfs copies a file up in pieces of 1 MiB, holes and all, unless a piece starts in a hole. So we copy the data
-// of a sparse file ourselves, and lazyfs then tells overlayfs that there is none. This needs the file's attributes to
+// of a sparse file ourselves, or clone that of a large one, and lazyfs then tells overlayfs that there is none. This needs the file's attributes to
 // have been copied up already. Its upper file then has a name, and nobody sees its contents until the copy-up ends.
 
 // ErrNotPrepared says that a file has no upper file that is waiting for its contents.
@@ -93,11 +94,30 @@ func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 		return err
 	}
 	defer upper.Close()
-	if err = d.copyData(ctx, upper, data); err != nil {
-		// That only gives the room back.
-		_ = unix.Fallocate(int(upper.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, st.Size)
+	if err = d.cloneOrCopy(ctx, upper, data); err != nil {
+		_ = punch(upper, st.Size) // that only gives the room back
 	}
 	return errors.Join(err, unix.UtimesNano(fdPath(found), []unix.Timespec{st.Atim, st.Mtim}))
+}
+
+func (d *Disk) cloneOrCopy(ctx context.Context, to *os.File, data snapshot.Blob) error {
+	// The layer is not used again while we have a file of it open.
+	if u := d.current(); u != nil && u.served != nil && snapshot.IsWorthCloning(data.Size(), data.DataBytes()) {
+		err := d.clone(u, int(to.Fd()), data)
+		if err == nil {
+			return nil
+		}
+		slog.Info("disk: a large file is copied, as it could not be cloned", "err", err)
+		if err := punch(to, data.Size()); err != nil {
+			return err
+		}
+	}
+	return d.copyData(ctx, to, data)
+}
+
+// punch makes a hole of a file of that size.
+func punch(file *os.File, size int64) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, wholeBlocks(size))
 }
 
 func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) error {

@@ -38,9 +38,10 @@ type Fill struct {
 	Data []byte // a snapshot.Blob
 }
 
-// isWorthFilling picks files that are mostly holes. One with several names has its copy in overlayfs's index.
+// isWorthFilling picks files that are mostly holes, or large. One with several names has its copy in overlayfs's index.
 func isWorthFilling(e *snapshot.Entry) bool {
-	return e.Nlink <= 1 && snapshot.IsMostlyHoles(e.Data.Size(), e.Data.DataBytes())
+	size, data := e.Data.Size(), e.Data.DataBytes()
+	return e.Nlink <= 1 && (snapshot.IsMostlyHoles(size, data) || snapshot.IsWorthCloning(size, data))
 }
 
 func needsFill(req *fuse.InHeader, e *snapshot.Entry) bool {

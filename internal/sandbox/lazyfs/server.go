@@ -27,6 +27,7 @@ type server struct {
 	volumes  [volumeCount]*filesystem
 	upcalls  chan Upcall
 	clientID atomic.Int64 // the client's pid
+	proxyID  atomic.Int64 // see Client.AddProxy
 
 	lastToken atomic.Uint64
 	verdicts  sync.Map // of chan unix.Errno, by token

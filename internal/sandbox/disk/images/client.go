@@ -23,8 +23,8 @@ type Config struct {
 	Mounts []string
 	// Mount mounts a file system nowhere, and returns its descriptor.
 	Mount func(kind string, options ...string) (int, error)
-	// Start starts the server's process.
-	Start func(*exec.Cmd) error
+	// Start starts the server's process. running is called once that has answered, or failed to.
+	Start func(*exec.Cmd) (running func(), err error)
 }
 
 // A Client is a connection to a server. It is safe for concurrent use.
@@ -58,7 +58,9 @@ func Start(config Config) (_ *Client, err error) {
 		return nil, err
 	}
 	c.mount = mount
-	listener, err := openSocket(c.socket, func(fd int, address unix.Sockaddr) error { return errors.Join(unix.Bind(fd, address), unix.Listen(fd, 16)) })
+	listener, err := openSocket(c.socket, func(fd int, address unix.Sockaddr) error {
+		return errors.Join(unix.Bind(fd, address), unix.Listen(fd, 16))
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -66,16 +68,19 @@ func Start(config Config) (_ *Client, err error) {
 	cmd := exec.Command("/proc/self/exe", config.Mounts...)
 	cmd.Args[0], cmd.Stderr, cmd.ExtraFiles = serverName, os.Stderr, []*os.File{device, listener}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS, Setpgid: true}
-	if err := config.Start(cmd); err != nil {
+	running, err := config.Start(cmd)
+	if err != nil {
 		return nil, err
 	}
+	defer running()
+	_, _ = device.Close(), listener.Close() // so that its death ends every wait for it
 	c.pid = cmd.Process.Pid
 	go func() {
 		_ = cmd.Wait() // it has said why
 		c.gone.Store(true)
 		_ = os.Remove(c.socket) // or else the next server does
 	}()
-	if err := c.dial(); err != nil {
+	if err := errors.Join(unix.Fstatfs(mount, new(unix.Statfs_t)), c.dial()); err != nil {
 		return nil, err
 	}
 	return c, nil
