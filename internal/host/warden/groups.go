@@ -14,9 +14,6 @@ import (
 // sandboxes' ceiling, so that they can still act when it is reached (rule 7).
 type groups struct {
 	whole, services, sandboxes *cgroup.Group
-	// whole is the child of own that has name.
-	own  *cgroup.Group
-	name string
 	// heap is where the daemon should collect garbage rather than grow. At the
 	// host's limit its system calls fail. Only small hosts come near this.
 	heap uint64
@@ -35,7 +32,7 @@ func ceilingFor(memory uint64) uint64 {
 }
 
 func makeGroups(own *cgroup.Group, name string, config Config) (g *groups, err error) {
-	g = &groups{own: own, name: name}
+	g = &groups{}
 	open := func() (err error) {
 		if g.whole, err = own.Child(name); err == nil {
 			g.services, err = g.whole.Child("services")

@@ -81,6 +81,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	// The name is fixed so that whatever a killed warden left behind is found.
 	name := fmt.Sprintf("forkyard-%.6x", sha256.Sum256([]byte(config.Dir)))
+	if err := errors.Join(os.Setenv(ownVariable, own.Name()), os.Setenv(nameVariable, name)); err != nil {
+		return err
+	}
 	lineage, err := newLineage()
 	if err != nil {
 		return err
@@ -282,7 +285,7 @@ func spawn(name string, args []string, groups *groups, heap uint64, ended chan<-
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
 	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // an operator's wins
 	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
-	cmd.Env = append(cmd.Env, servicesVariable+"="+groups.services.Name(), ownVariable+"="+groups.own.Name(), nameVariable+"="+groups.name)
+	cmd.Env = append(cmd.Env, servicesVariable+"="+groups.services.Name())
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Pdeathsig:  unix.SIGKILL,
 		Cloneflags: unix.CLONE_NEWNS, // its mounts go with it
