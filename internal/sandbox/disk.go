@@ -101,7 +101,6 @@ func (ds *Disks) Footprint() disk.Footprint {
 func (ds *Disks) WriteBack() {
 	ctx, finish := ds.sandbox.untilCalled(context.Background())
 	defer finish()
-	ds.sandbox.captures.captureEarly(ctx)
 	if d := ds.current(); d != nil && ctx.Err() == nil {
 		d.WriteBack(ctx)
 	}

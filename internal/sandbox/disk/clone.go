@@ -1,14 +1,18 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sort"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/disk/images"
+	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -18,9 +22,13 @@ import (
 
 var errNotCloned = errors.New("ext4 has not laid the file out as a clone needs")
 
-// clone gives an upper file that nobody else uses the contents of its original, which are data.
+// clone gives the upper file at a path, which nobody else uses, the contents of its original. Those are data.
 // After an error it may have any contents.
-func (d *Disk) clone(u *upper, file int, data snapshot.Blob) error {
+func (d *Disk) clone(ctx context.Context, u *upper, path string, file int, data snapshot.Blob) error {
+	data, err := d.inOwnPacks(ctx, path, data)
+	if err != nil {
+		return err
+	}
 	original, err := d.openOriginal(file, data.Size())
 	if err != nil {
 		return fmt.Errorf("open the original: %w", err)
@@ -51,6 +59,21 @@ func (d *Disk) clone(u *upper, file int, data snapshot.Blob) error {
 		}
 		return nil
 	})
+}
+
+// inOwnPacks returns data as captures may refer to it (rule 3). lazyfs may have found it in another tree that has the same file.
+func (d *Disk) inOwnPacks(ctx context.Context, path string, data snapshot.Blob) (snapshot.Blob, error) {
+	held := d.tree.Packs()
+	if !slices.ContainsFunc(data.Packs(), func(id pack.ID) bool { return !slices.Contains(held, id) }) {
+		return data, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fillPatience)
+	defer cancel()
+	own, err := snapshot.Lookup(ctx, d.pool.config.Chunks, d.tree, strings.TrimPrefix(path, "/"))
+	if err != nil || own.Data.Hash() != data.Hash() {
+		return data, errors.Join(errors.New("it is not where it was in the tree"), err)
+	}
+	return own.Data, nil
 }
 
 // layoutOf joins the extents that follow each other, both in the file and in the image.

@@ -52,8 +52,7 @@ type Disk struct {
 	reading    atomic.Bool // see Capturing
 	failed     atomic.Bool // see TakeFailure
 	everFailed atomic.Bool
-	last       *layer       // as of the last Capture
-	capturedAt atomic.Int64 // last.began
+	last       *layer // as of the last Capture
 	// reserved is the highest number that Reserve was given, and steered the one above which it has ext4 go on.
 	reserved, steered uint64
 

@@ -20,6 +20,9 @@ import (
 // of a sparse file ourselves, or clone that of a large one, and lazyfs then tells overlayfs that there is none. This needs the file's attributes to
 // have been copied up already. Its upper file then has a name, and nobody sees its contents until the copy-up ends.
 
+// fillPatience bounds each read of a fill. The waiting thread cannot be killed, so if the store is down, it had better wait in a copy of its own.
+const fillPatience = 30 * time.Second
+
 // ErrNotPrepared says that a file has no upper file that is waiting for its contents.
 var ErrNotPrepared = errors.New("the file's attributes alone have not been copied up")
 
@@ -94,16 +97,17 @@ func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 		return err
 	}
 	defer upper.Close()
-	if err = d.cloneOrCopy(ctx, upper, data); err != nil {
+	path, _ := os.Readlink(fdPath(file)) // it is only a hint
+	if err = d.cloneOrCopy(ctx, path, upper, data); err != nil {
 		_ = punch(upper, st.Size) // that only gives the room back
 	}
 	return errors.Join(err, unix.UtimesNano(fdPath(found), []unix.Timespec{st.Atim, st.Mtim}))
 }
 
-func (d *Disk) cloneOrCopy(ctx context.Context, to *os.File, data snapshot.Blob) error {
+func (d *Disk) cloneOrCopy(ctx context.Context, path string, to *os.File, data snapshot.Blob) error {
 	// The layer is not used again while we have a file of it open.
 	if u := d.current(); u != nil && u.served != nil && snapshot.IsWorthCloning(data.Size(), data.DataBytes()) {
-		err := d.clone(u, int(to.Fd()), data)
+		err := d.clone(ctx, u, path, int(to.Fd()), data)
 		if err == nil {
 			return nil
 		}
@@ -139,9 +143,8 @@ func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) er
 
 // copyWindow copies size bytes from the first data after from, and returns where that was.
 func (d *Disk) copyWindow(ctx context.Context, to *os.File, data snapshot.Blob, from, size int64) (int64, error) {
-	// The waiting thread cannot be killed. If the store is down, it had better wait in a copy of its own.
-	const patience, readers = 30 * time.Second, 8
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const readers = 8
+	ctx, cancel := context.WithTimeout(ctx, fillPatience)
 	defer cancel()
 	chunks := d.pool.config.Chunks
 	start, err := data.NextData(ctx, chunks, from)
