@@ -108,6 +108,9 @@ func (g *reading) measure(status *health.Status, all waiters) (used time.Duratio
 	look := stall.Look{Elapsed: now.Sub(since)}
 	if r != nil {
 		look = g.threads.look(r, now, look.Elapsed)
+		if d := s.Disks.current(); look.Threads[stall.ForDisk] > 0 && d != nil && d.HasClones() { // whose blocks may be in the store
+			look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = look.Writing(), 0
+		}
 		look.CPUs = min(int(s.limits.Cpus), runtime.NumCPU())
 		if r.jail.Priority() == jail.Throttled { // by its own doing
 			look.Delayed = 0

@@ -193,6 +193,7 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
 	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Idle: rt.Idle, Disk: cfg.Disk, Store: cfg.Store})
+	cfg.Disk.Include(disks.Knock)
 	rt.files = files.NewHost(cfg.StreamMemory)
 	rt.services = rt.newServiceHost()
 	rt.commands = command.NewHost(cfg.Ceiling, cfg.StreamMemory, cfg.Dir, cfg.AdmitCapture)

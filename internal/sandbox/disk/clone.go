@@ -238,6 +238,12 @@ func appendClean(clean []images.Extent, file int, e images.Extent) []images.Exte
 	return append(clean, e)
 }
 
+// HasClones reports whether a read of the disk's device may have to wait for lazyfs.
+func (d *Disk) HasClones() bool {
+	u := d.current()
+	return u != nil && u.cloned.Load()
+}
+
 // IsReader reports whether a thread that lazyfs keeps waiting is reading one of the disk's clones for it.
 func (d *Disk) IsReader(thread int) bool {
 	u := d.current()

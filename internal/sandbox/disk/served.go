@@ -53,6 +53,16 @@ func (p *Pool) imageClient() (*images.Client, error) {
 	return client, nil
 }
 
+// Knock returns once the image server has answered the kernel, if there is one.
+func (p *Pool) Knock() {
+	p.images.mu.Lock()
+	client := p.images.client
+	p.images.mu.Unlock()
+	if client != nil {
+		client.Knock()
+	}
+}
+
 func (s *imageServer) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

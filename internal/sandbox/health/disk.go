@@ -37,6 +37,7 @@ type Disk struct {
 	// probing is when the probe that is under way began, and slowAt when a slow one last ended. failure is that of the last.
 	probing, slowAt atomic.Pointer[time.Time]
 	failure         atomic.Pointer[string]
+	knock           atomic.Pointer[func()]
 	// These are the Monitor's: the counts at its last tick, and when it first saw as many writes.
 	last diskCounts
 	seen time.Time
@@ -49,6 +50,13 @@ func NewDisk(dir string) *Disk {
 	return &Disk{dir: dir, stats: fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(st.Dev), unix.Minor(st.Dev))}
 }
 
+// Include has each probe wait for knock too, which asks a process that some writes pass through. It may be called on nil.
+func (d *Disk) Include(knock func()) {
+	if d != nil {
+		d.knock.Store(&knock)
+	}
+}
+
 // Probe writes a block and reads it back, past the page cache where it can. A disk that is only full passes.
 func (d *Disk) Probe() {
 	began := time.Now()
@@ -58,6 +66,9 @@ func (d *Disk) Probe() {
 		d.failure.Store(new("its disk fails: " + api.FailureOf(err).Message))
 	} else {
 		d.failure.Store(nil)
+	}
+	if knock := d.knock.Load(); knock != nil {
+		(*knock)()
 	}
 	if time.Since(began) > stall.LongestProbe {
 		d.slowAt.Store(new(time.Now()))

@@ -31,14 +31,14 @@ type Config struct {
 type Client struct {
 	rpc    *rpc.Client
 	socket string
-	mount  int // -1 unless it has started the server
+	mount  *os.File // nil unless it has started the server
 	pid    int
 	gone   atomic.Bool
 }
 
 // Start returns the client of a new server.
 func Start(config Config) (_ *Client, err error) {
-	c := &Client{socket: filepath.Join(config.Dir, "images-"+rand.Text()), mount: -1}
+	c := &Client{socket: filepath.Join(config.Dir, "images-"+rand.Text())}
 	defer func() {
 		if err != nil {
 			err = errors.Join(fmt.Errorf("start the image server: %w", err), c.Close())
@@ -57,7 +57,7 @@ func Start(config Config) (_ *Client, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.mount = mount
+	c.mount = os.NewFile(uintptr(mount), "images")
 	listener, err := openSocket(c.socket, func(fd int, address unix.Sockaddr) error {
 		return errors.Join(unix.Bind(fd, address), unix.Listen(fd, 16))
 	})
@@ -131,6 +131,21 @@ func (c *Client) PID() int { return c.pid }
 // Gone reports whether the server has ended. Every request of its images then fails.
 func (c *Client) Gone() bool { return c.gone.Load() }
 
+// Knock returns once the server has answered a request of the kernel, or has ended.
+func (c *Client) Knock() {
+	_ = c.withMount(func(mount int) error { return unix.Fstatfs(mount, new(unix.Statfs_t)) }) // any answer will do
+}
+
+// withMount fails once the client is closed.
+func (c *Client) withMount(use func(mount int) error) error {
+	raw, err := c.mount.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = use(int(fd)) })
+	return errors.Join(closed, err)
+}
+
 // Close lets the server end once its images have been released.
 func (c *Client) Close() (err error) {
 	if c.rpc != nil {
@@ -138,8 +153,8 @@ func (c *Client) Close() (err error) {
 			err = nil
 		}
 	}
-	if c.mount >= 0 {
-		err = errors.Join(err, unix.Close(c.mount))
+	if c.mount != nil {
+		err = errors.Join(err, c.mount.Close())
 	}
 	return err
 }
@@ -156,7 +171,11 @@ func (c *Client) Serve(real *os.File) (*os.File, *Image, error) {
 	if err := im.call("Add", Request{Path: pathOf(int(real.Fd()))}, &im.id); err != nil {
 		return nil, nil, err
 	}
-	fd, err := unix.Openat(c.mount, strconv.FormatUint(im.id, 10), unix.O_RDWR|unix.O_CLOEXEC, 0)
+	var fd int
+	err := c.withMount(func(mount int) (err error) {
+		fd, err = unix.Openat(mount, strconv.FormatUint(im.id, 10), unix.O_RDWR|unix.O_CLOEXEC, 0)
+		return err
+	})
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open a served image: %w", err), im.call("Remove", Request{}, &struct{}{}))
 	}
@@ -174,7 +193,7 @@ func (im *Image) Address() Address { return Address{im.client.socket, im.id} }
 
 // Dial returns the image at an address, and the client to close after its use.
 func Dial(address Address) (*Image, *Client, error) {
-	c := &Client{socket: address.Socket, mount: -1}
+	c := &Client{socket: address.Socket}
 	if err := c.dial(); err != nil {
 		return nil, nil, fmt.Errorf("reach the image server: %w", err)
 	}

@@ -2,13 +2,15 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
 from forkyard import Corrupt, SandboxLost
 
-from .rig import alive, background, children, control, until
+from .bad_store import Endpoint, url
+from .rig import alive, background, children, control, expect, stopped, until, verdict
 
 pytestmark = [pytest.mark.known, pytest.mark.timeout(400)]
 
@@ -43,7 +45,6 @@ def test_a_cold_child_fetches_and_stores_what_it_touches(cluster):
     control(child.exec(WRITE.format(40000)).exit_code, 0)
     saved = child.snapshot()
     fetched, stored = (now - then for now, then in zip(traffic(yard), before, strict=True))
-    print(fetched, stored)
     assert fetched < 3 << 20 and stored < 3 << 20
     task.delete()
     want = child.exec(SUM).stdout
@@ -89,6 +90,28 @@ def test_the_end_of_the_image_server_is_an_explicit_loss(cluster):
     assert bystander.exec("echo well").stdout == "well\n"
     box.resume()
     assert box.exec(": 1<>/large; " + SUM).stdout == want
+
+
+def test_a_stopped_image_server_is_not_scored(cluster):
+    (box,) = task_with(cluster.start(memory="1GiB"), 24).fork(1)
+    box.exec(WRITE.format(5))
+    with stopped(image_server(cluster)):
+        reading = background(verdict, box.exec, "timeout 8 cat /large >/dev/null && echo read")
+        time.sleep(12)
+    expect("while it is stopped", reading.result(60), "read", "excused")
+
+
+@pytest.mark.parametrize("flags", ["", "iflag=direct"])
+def test_a_clone_that_waits_for_a_slow_store_is_not_scored(cluster, flags):
+    store = Endpoint({})
+    yard = cluster.start("--store", url(store))
+    task = task_with(yard, 40)
+    yard.evict()
+    (box,) = task.fork(1)
+    box.exec(WRITE.format(5) + "; timeout 8 true")
+    store.fault = "slow"
+    read = f"timeout 8 dd if=/large of=/dev/null bs=1M status=none {flags} && echo read"
+    expect("at 20 Mbit/s", verdict(box.exec, read), "read", "excused")
 
 
 @pytest.mark.parametrize("read", [SUM, "dd if=/large iflag=direct bs=1M | md5sum"])
