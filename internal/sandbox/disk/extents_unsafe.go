@@ -37,7 +37,8 @@ func extentsOf(fd int, sync bool) (extents []extent, err error) {
 		flags, found, room, _ uint32
 		extents               [room]extent
 	}
-	if request.room = room; sync {
+	request.room = room
+	if sync {
 		request.flags = syncFirst
 	}
 	for len(extents) < mostExtents {
@@ -45,7 +46,8 @@ func extentsOf(fd int, sync bool) (extents []extent, err error) {
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), fiemap, uintptr(unsafe.Pointer(&request))); errno != 0 {
 			return nil, errno
 		}
-		if extents = append(extents, request.extents[:request.found]...); request.found < room {
+		extents = append(extents, request.extents[:request.found]...)
+		if request.found < room {
 			break
 		}
 		last := extents[len(extents)-1]

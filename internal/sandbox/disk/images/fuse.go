@@ -178,7 +178,8 @@ func (s *server) serveBlocks(op uint32, im *image, body, room []byte, answer fun
 func (s *server) answer(unique uint64, data []byte, err error) {
 	errno, isErrno := errors.AsType[unix.Errno](err)
 	if err != nil {
-		if data = nil; !isErrno {
+		data = nil
+		if !isErrno {
 			errno = unix.EIO
 		}
 	}

@@ -90,7 +90,8 @@ func (o *original) isCached(offset, length int64) bool {
 
 func (o *original) readAt(data []byte, offset int64, cached bool) error {
 	n, file := min(int64(len(data)), o.size-offset), o.direct
-	if clear(data[n:]); cached {
+	clear(data[n:])
+	if cached {
 		file = o.cached
 	}
 	return transfer(unix.Pread, file, data[:n], offset)
