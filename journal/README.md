@@ -28,7 +28,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Device numbers: no general cure](device-numbers.md), overturned by
 - [Stubs at the call sites keep files' numbers](stubs.md)
 - [What a program can see of a copy-up](copy-up.md)
-- [Large files: a missed gate](large-files.md)
+- [Large files are cloned](cloned-files.md); [the attempts before that](large-files.md)
 - [Idmapping a disk on Linux 6.18](older-kernels.md)
 
 **Processes**
@@ -107,7 +107,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Pausing and resuming 330,000 sandboxes](preemption.md)
 - [Thousands of sandboxes on one kernel](scale-kernel.md)
 - [A restore's plan](restore-plans.md); [overlapping waits](overlapping-waits.md); [warm branches](warm-branches.md)
-- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md); [cloned files](cloned-files.md) (not in the tree)
+- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md)
 - [One record for a group](group-records.md)
 - [A cold resume, wait by wait](cold-resume.md)
 - [Buffers in huge pages](huge-buffers.md)
