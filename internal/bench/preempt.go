@@ -116,6 +116,10 @@ func (r *run) pauseAll(ctx context.Context) error {
 	labels := map[string]string{driverLabel: r.driver()}
 	progress := func(o *api.Outcome, _, _ int) {
 		slog.Debug("paused", "sandbox", o.Id, "after", report.Millis(time.Since(p.pausedAt)))
+		if t := p.tickets[o.Id]; t != nil && o.Failure == nil {
+			r.time(report.Paused, time.Since(p.pausedAt), nil)
+			r.finished("pause", t.box, false)
+		}
 	}
 	err := r.do(ctx, func(ctx context.Context) error { return r.pause(ctx, client.Batch{Labels: labels, Progress: progress}) })
 	r.report.Figure(report.PauseMillis, millis(time.Since(p.pausedAt), err))

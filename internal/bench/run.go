@@ -41,6 +41,10 @@ type Config struct {
 	Patience time.Duration
 	// OnFailure, if set, hears of every failure and wrong answer. The report keeps only the first few.
 	OnFailure func(error)
+	// OnSetback, if set, hears of every refusal that is retried, and every interrupted command.
+	OnSetback func(error)
+	// OnPhase, if set, is given the report so far after each of breadth's phases.
+	OnPhase func(*report.Report) error
 }
 
 // Labels on what a run makes.
@@ -218,6 +222,7 @@ func patiently[T any](ctx context.Context, r *run, call func(context.Context) (T
 			return result, err
 		}
 		r.report.Count(report.Retries, 1)
+		r.setback(err)
 	}
 }
 
@@ -239,6 +244,7 @@ func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, k
 	})
 	if api.KindOf(err) == api.Interrupted { // its answer must be right all the same
 		r.report.Count(report.Interrupted, 1)
+		r.setback(fmt.Errorf("%s on %s: %w", box.ID, box.Host(), err))
 		r.report.Interruption(api.FailureOf(err).Message)
 		err = api.Uninterrupted(err)
 	}
@@ -388,6 +394,13 @@ func (r *run) find(ctx context.Context, labels map[string]string) (*client.Snaps
 // time records a sample, which is infinite if the thing failed.
 func (r *run) time(name string, took time.Duration, err error) {
 	r.report.Time(name, millis(took, err))
+}
+
+// finished records that a sandbox has done its part of one of breadth's phases.
+func (r *run) finished(phase string, box *client.Sandbox, failed bool) {
+	if r.Profile == "breadth" {
+		r.report.Finished(phase, box.Host(), time.Now(), failed)
+	}
 }
 
 func millis(took time.Duration, err error) report.Number {
