@@ -56,10 +56,14 @@ unpack() {
 
 sample() { cd "$dir" && exec nice -n -10 python3 -B "$here/sample.py"; }
 
+# Sandboxes' mounts fill the kernel's own buffer in minutes.
+kernel() { cd "$dir" && exec dmesg --follow --time-format iso --level emerg,alert,crit,err,warn; }
+
 up() {
 	unpack storage ceph "$FORKYARD_CACHE/ceph"
 	unpack driver base "$FORKYARD_CACHE"
 	spawn sample samples
+	spawn kernel kernel
 	cluster create
 	# Ceph's wait asks every OSD, so one machine does it for all.
 	cluster wait etcd gateway janitor host
@@ -69,8 +73,7 @@ up() {
 # Every daemon's log is kept. Ceph's own are large, so only its cluster's is.
 collect() {
 	mkdir -p "$1"
-	echo "$(roles) $(nproc)" >"$1/machine"
-	dmesg -T >"$dir/log/kernel.log" 2>/dev/null || true
+	echo "$(roles) $(nproc) $(uname -r) $(awk '/^cpu family/ { family = $4 } /^model\t/ { print family "/" $3; exit }' /proc/cpuinfo)" >"$1/machine"
 	if compgen -G "$dir/driver*.json" >/dev/null; then cp "$dir"/driver*.json "$dir/log"; fi
 	# tar exits with 1 if a log grows meanwhile.
 	{ tar -C "$dir" -c --warning=no-file-changed --exclude='osd.*' --exclude='mon.*' --exclude='mgr.*' log || (($? == 1)); } | zstd -qf -15 -T0 -o "$1/log.tar.zst"
@@ -88,12 +91,12 @@ shift
 export CLUSTER_KEYS=$top/cluster/keys FORKYARD_CACHE=$dir/cache OSD_GIB=${OSD_GIB:-19} FORKYARD_HOST_FLAGS=${FORKYARD_HOST_FLAGS:---memory 4GiB}
 export FORKYARD_HOST_CORES=${FORKYARD_HOST_CORES-1}
 case $1 in
-up | sample) "$1" ;;
+up | sample | kernel) "$1" ;;
 collect) collect "${2:?name a directory for what is collected}" ;;
 ceph) KEYS=$CLUSTER_KEYS/storage "$here/ceph.sh" "$dir" cli "${@:2}" ;;
 stop)
 	cluster "$@"
-	(($# > 1)) || stop samples
+	(($# > 1)) || stop samples kernel
 	;;
 *) cluster "$@" ;;
 esac

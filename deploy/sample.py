@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import threading
 import time
 import urllib.request
@@ -46,6 +47,8 @@ def machine() -> Values:
             yield f"net.{name}.sent_kib", int(counts[8]) >> 10
     names, counts = (row for row in rows("/proc/net/snmp") if row[0] == "Tcp:")
     yield "tcp.resent", int(counts[names.index("RetransSegs")])
+    yield "threads", int(rows("/proc/loadavg")[0][3].partition("/")[2])
+    yield "mib.disk_free", shutil.disk_usage(".").free >> 20
 
 
 def disk(device: Path) -> Values:
@@ -73,7 +76,7 @@ def daemons() -> dict[str, int]:
 
 def host(name: str, warden: int) -> Values:
     """Its cores, and the CPU time of its processes and, by its cgroup, of its sandboxes."""
-    yield from ((f"{name}.core.{core}", 1) for core in os.sched_getaffinity(warden))
+    yield f"{name}.cores_mask", sum(1 << core for core in os.sched_getaffinity(warden))
     for children in Path(f"/proc/{warden}/task").glob("*/children"):
         for pid in map(int, children.read_text().split()):
             part = Path(f"/proc/{pid}/cmdline").read_text().rstrip("\0").rpartition("\0")[2]
@@ -116,7 +119,7 @@ def monitors() -> dict[str, str]:
     running = daemons()
     return {
         name: f"http://{at if at.startswith('127.') else '127.0.0.1'}:{int(port) + 10}"
-        for name, at, port in (rows("layout") if running.keys() - {"samples"} else [])
+        for name, at, port in rows("layout")
         if name in running and re.match("gateway|janitor|host", name)
     }
 
