@@ -42,6 +42,17 @@ cores_of() {
 		sed -n "$(((place - 1) * FORKYARD_HOST_CORES + 1)),$((place * FORKYARD_HOST_CORES))p" | paste -sd,
 }
 
+# store_of NAME: the store's URL with four of its gateways at most, which the roles take in turn. A role compares each pair of
+# its endpoints, and 400 hosts that did so with 72 left the store no time for anything else (journal/runs/fleet-table.md).
+store_of() {
+	local all i some=()
+	[[ $("$here/ceph.sh" "$dir" url) =~ (.*@)([^/]*)(.*) ]]
+	IFS=, read -ra all <<<"${BASH_REMATCH[2]}"
+	for ((i = 0; i < 4 && i < ${#all[@]}; i++)); do some+=("${all[(${1//[a-z]/} + i * ${#all[@]} / 4) % ${#all[@]}]}"); done
+	((${#all[@]} > 4)) || some=("${all[@]}")
+	echo "${BASH_REMATCH[1]}$(IFS=, && echo "${some[*]}")${BASH_REMATCH[3]}"
+}
+
 serve() {
 	[[ -x $forkyard ]] || die "$forkyard is missing: run 'make build'"
 	local kind more flags pin=()
@@ -50,7 +61,7 @@ serve() {
 	if [[ -n ${KEYS:-} ]]; then flags+=(--keys "$KEYS"); else flags+=(--insecure); fi
 	if [[ $kind != gateway ]]; then
 		flags+=(--name "$1")
-		FORKYARD_STORE=$("$here/ceph.sh" "$dir" url)
+		FORKYARD_STORE=$(store_of "$1")
 		export FORKYARD_STORE
 		retry store_answers
 	fi
