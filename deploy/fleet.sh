@@ -44,6 +44,8 @@ bundle() {
 
 cluster() { "$here/cluster.sh" "$top/cluster/machines" "$dir" "$@"; }
 
+ceph() { KEYS=$CLUSTER_KEYS/storage "$here/ceph.sh" "$dir" cli "$@"; }
+
 # This machine's, each once, joined by +.
 roles() {
 	awk -v mine=" $(hostname -I) " '$1 ~ /^127\./ || index(mine, " " $1 " ") { for (i = 2; i <= NF; i++) print $i }' "$top/cluster/machines" | sort -u | paste -sd+
@@ -67,7 +69,10 @@ up() {
 	cluster create
 	# Ceph's wait asks every OSD, so one machine does it for all.
 	cluster wait etcd gateway janitor host
-	[[ ! -e $dir/rgw0.pid ]] || cluster wait storage
+	[[ -e $dir/rgw0.pid ]] || return 0
+	# The balancer would move data about all through a new cluster's first half hour.
+	retry ceph balancer off
+	cluster wait storage
 }
 
 # Every daemon's log is kept. Ceph's own are large, so only its cluster's is.
@@ -93,7 +98,7 @@ export FORKYARD_HOST_CORES=${FORKYARD_HOST_CORES-1}
 case $1 in
 up | sample | kernel) "$1" ;;
 collect) collect "${2:?name a directory for what is collected}" ;;
-ceph) KEYS=$CLUSTER_KEYS/storage "$here/ceph.sh" "$dir" cli "${@:2}" ;;
+ceph) "$@" ;;
 stop)
 	cluster "$@"
 	(($# > 1)) || stop samples kernel
