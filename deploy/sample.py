@@ -1,7 +1,7 @@
 """Samples a machine of the fleet each second, for scripts/fleet_report.py. It runs in the cluster's directory.
 
-Each line is a JSON object of the values that have changed since the line before. Where they are counters, CPU time is in
-ticks of 10 ms, pressure in microseconds, and disks' busy time in milliseconds.
+Each line is a JSON object of the values that have changed since the line before. Where they are counters, CPU time
+is in ticks of 10 ms, pressure in microseconds, and disks' busy time in milliseconds.
 """
 
 import contextlib
@@ -41,7 +41,9 @@ def machine() -> Values:
             yield f"pressure.{resource}.{kind}", int(total.removeprefix("total="))
     yield from ((f"mib.{r[0][:-1]}", int(r[1]) >> 10) for r in rows("/proc/meminfo") if r[0][:-1] in MEMORY_FIELDS)
     yield from ((f"vm.{name}", int(n)) for name, n in rows("/proc/vmstat") if name in KERNEL_EVENTS)
-    for name, *counts in (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]):
+    for name, *counts in (
+        line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]
+    ):
         if name != "lo":
             yield f"net.{name}.received_kib", int(counts[0]) >> 10
             yield f"net.{name}.sent_kib", int(counts[8]) >> 10
