@@ -15,7 +15,7 @@ With no sandbox at all, the base image could not be imported in two minutes. Eac
 Since then `blob/agreement.go` has come to write an object at every endpoint and read it at every other, to find one that leads to a replica.
 That is 400 × 72 × 71, or 2.0 million reads a round, with a deadline of one second. No round could finish, so each began again after 5 s.
 
-Gateways answered `SlowDown`, and held up to 9,800 connections each. The bucket gained 136,000 empty objects in four minutes. Ceph still did not answer a minute after all hosts had been stopped, until we restarted its gateways.
+Gateways answered `SlowDown`, and held up to 9,800 connections each. The bucket gained 136,000 empty objects in four minutes. Ceph still did not answer a minute after the hosts had been restarted with four endpoints each, until we restarted its gateways too.
 `deploy/forkyard.sh` now gives each role four endpoints, and the run below had that.
 
 ### The ramp collapsed
