@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -44,7 +45,8 @@ type failover struct {
 	// renews says that its janitor is a member too, so that somebody always renews.
 	renews bool
 	// looked is when etcd last answered, heard when a host last renewed, and written when anybody did.
-	looked, heard, written time.Time
+	looked, heard time.Time
+	written       atomic.Pointer[time.Time]
 	// patience is how long a host may be left behind, whatever outage there has been.
 	patience time.Duration
 	// lateFrom and lateUntil span the latest run of late renewals.
@@ -69,8 +71,13 @@ type watched struct {
 }
 
 func newFailover(l *ledger.Ledger, members *ledger.Members, revoke revoker) *failover {
-	return &failover{ledger: l, members: members, revoke: revoke}
+	f := &failover{ledger: l, members: members, revoke: revoke}
+	f.written.Store(new(time.Time))
+	return f
 }
+
+// sinceWritten returns how long ago a look last found a renewal. Unlike the other methods, it may be called beside step.
+func (f *failover) sinceWritten() time.Duration { return time.Since(*f.written.Load()) }
 
 // step acts on what is due. Every moment counts against a failover, so
 // it does not leave to the next step a wait that it can begin or end itself.
@@ -134,9 +141,9 @@ func (f *failover) standsStill(list []ledger.Status, now time.Time) bool {
 		w := f.watched[s.ID]
 		return w == nil || s.State == ledger.Live && s.Beat != w.beat
 	}) {
-		f.written = now
+		f.written.Store(&now)
 	}
-	return f.renews && now.Sub(f.written) >= lateAfter
+	return f.renews && now.Sub(*f.written.Load()) >= lateAfter
 }
 
 // observe brings the watched members up to date, and reports whether all hosts

@@ -161,12 +161,13 @@ func (j *Janitor) Run(parent context.Context) error {
 	atOnceIfFirst("the bucket's old versions", purgeInterval, restFactor, j.purgeVersions)
 	failover, tick := newFailover(j.ledger, j.members, j.revoke), j.tick()
 	failover.renews = true
-	every("failover", failoverInterval, 0, func(ctx context.Context) error {
-		err := failover.step(ctx)
-		if time.Since(failover.written) < lateAfter { // an etcd that takes no writes renews no life
-			err = errors.Join(err, tick(ctx))
+	every("failover", failoverInterval, 0, failover.step)
+	// This has a loop of its own because each further read between two looks of a slow etcd delays a failover several times over.
+	every("counting time", failoverInterval, 0, func(ctx context.Context) error {
+		if failover.sinceWritten() >= lateAfter { // an etcd that takes no writes renews no life
+			return nil
 		}
-		return err
+		return tick(ctx)
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)

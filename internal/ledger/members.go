@@ -307,11 +307,10 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 		return err
 	}
 	// The dead can open no more, so a fenced incarnation never has an upload.
-	if err := l.closeOrphanedUploads(ctx); err != nil {
-		return err
-	}
-	present := l.NewPeers()
-	if err := present.Refresh(ctx); err != nil {
+	// The members are read meanwhile, since each trip to a slow etcd delays the failover.
+	present, refreshed := l.NewPeers(), make(chan error, 1)
+	go func() { refreshed <- present.Refresh(ctx) }()
+	if err := errors.Join(l.closeOrphanedUploads(ctx), <-refreshed); err != nil {
 		return err
 	}
 	changes := make([]*change, len(members))
