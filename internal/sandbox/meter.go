@@ -28,6 +28,7 @@ type reading struct {
 	waitingSince time.Time
 	run          *run
 	threads      threadWatch
+	callTime     stall.CallTime
 	// overdue says that it has been found to run while it rested.
 	overdue bool
 	// rest is a Rest. It changes under Sandbox.mu, which also guards activeAt: when it was last activated.
@@ -115,6 +116,7 @@ func (g *reading) measure(status *health.Status, all waiters) (used time.Duratio
 		if r.jail.Priority() == jail.Throttled { // by its own doing
 			look.Delayed = 0
 		}
+		look.Ordinary = g.callTime.Ordinary(look, r.processes.Calls())
 	}
 	look.Restoring = s.launcher.restoring()
 	if g.look.Waiting() == 0 && !g.look.Restoring {

@@ -108,6 +108,7 @@ type Sandbox struct {
 	memory    *pager.Group
 	absent    atomic.Uint64 // see AbsentBytes
 	unshared  atomic.Uint64 // see UnsharedBytes
+	calls     atomic.Int64  // see Calls
 	denials   denials
 	paged     pagedProcesses
 	// ownCalls is set while the threads that run are making calls for us, which may copy files up.

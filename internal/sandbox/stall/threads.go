@@ -41,7 +41,7 @@ var sleepPlaces = []struct {
 }{
 	{Asleep, []string{"vfork", "kernel_clone", "refrigerator"}},
 	{ForSharedFile, []string{"fuse_file_llseek"}},
-	{ForFile, []string{"fuse", "request_wait_answer"}},
+	{ForFile, []string{"fuse", "request_wait_answer", "d_alloc_parallel", "d_wait_lookup"}}, // the last two follow a sibling's lookup
 	{ForMemory, []string{"userfault"}},
 	{ForDaemon, []string{"seccomp"}},
 	{ForPage, []string{"folio_wait", "folio_lock"}},
