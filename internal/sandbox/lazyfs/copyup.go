@@ -3,8 +3,8 @@ package lazyfs
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,7 +15,9 @@ import (
 )
 
 // Overlayfs does not announce that it copies a file up. But it asks the original where its data begins, and for its
-// extended attributes, and the kernel caches neither answer. See watch.go for the copies that do neither.
+// extended attributes, and the kernel caches neither answer. The seek holds a lock that all sandboxes share, so an ordinary copy
+// is announced only at the listing, which follows its data. A file whose attributes are up already, which we call bare, has no listing.
+// See watch.go for the copies that make neither request.
 
 // A CopyUp is a thread that is copying the contents of a file with that inode number. One copy may be reported several times.
 type CopyUp struct {
@@ -25,8 +27,8 @@ type CopyUp struct {
 	// Sparse says that the client should copy the file, for its holes or its thread's limit. If the copy is allowed
 	// to go on, a Fill will follow for any data.
 	Sparse bool
-	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
-	Early bool
+	// Restarts is how often the thread has begun this copy before, and was stopped or got a signal.
+	Restarts int
 	// Seeking says that the thread holds the lock of the original, which all sandboxes of the host share.
 	Seeking bool
 }
@@ -50,8 +52,8 @@ func needsFill(req *fuse.InHeader, e *snapshot.Entry) bool {
 
 // isOverLimit reports whether a file is larger than a thread may make one. Overlayfs would hold the copy against it.
 func isOverLimit(req *fuse.InHeader, e *snapshot.Entry) bool {
-	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", req.Pid)) // then there is none
-	_, rest, _ := strings.Cut(string(limits), "Max file size")
+	limits, _ := readProc(req.Pid, "limits", make([]byte, 256)) // then there is none; ours is the second
+	_, rest, _ := strings.Cut(limits, "Max file size")
 	var most int64
 	_, err := fmt.Sscan(rest, &most) // it is mostly "unlimited"
 	return err == nil && e.Data.Size() > most
@@ -144,21 +146,43 @@ func (fs *filesystem) seekForCopy(req *fuse.InHeader) fuse.Status {
 	return status
 }
 
+// leastRestarts is how often a thread begins an ordinary copy again before the client hears of that.
+const leastRestarts = 2
+
+// A try is a thread's at copying a node's data.
+type try struct {
+	thread uint32
+	node   uint64
+}
+
+// noteTry is called as a thread begins to copy a file's data. It reports whether any sandbox may have that file bare.
+func (fs *filesystem) noteTry(req *fuse.InHeader) (bare bool, restarts int) {
+	const mostTries = 4096 // those of bare files and of killed threads are never ended
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if len(fs.tries) == mostTries {
+		clear(fs.tries)
+	}
+	restarts = fs.tries[try{req.Pid, req.NodeId}]
+	fs.tries[try{req.Pid, req.NodeId}]++
+	n := fs.nodes[req.NodeId]
+	return n != nil && n.bare, restarts
+}
+
 // beginCopy is called for the first seek of a copy-up.
 func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	var fill *Fill
 	var sparse bool
-	bare := fs.watchOf(req.NodeId).bare
+	bare, restarts := fs.noteTry(req)
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
-		fs.watchCopy(req.NodeId, e.Data.DataBytes())
 		// Overlayfs, unlike the client, changes the mtime of a bare file as it copies the data.
 		if sparse = needsFill(req, e); sparse || bare {
 			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
 		}
 		return nil
 	})
-	if status.Ok() {
-		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse, Seeking: true})
+	if status.Ok() && (fill != nil || restarts >= leastRestarts) {
+		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse, Seeking: true, Restarts: restarts})
 	}
 	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.
 	if status.Ok() && fill != nil {
@@ -224,16 +248,32 @@ func (c call) copiesContents() bool {
 // callOf returns the call of a thread that awaits our answer.
 func callOf(thread uint32) call {
 	for pause := 10 * time.Microsecond; ; pause = min(2*pause, 10*time.Millisecond) {
-		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
+		text, err := readProc(thread, "syscall", make([]byte, 256))
 		if err != nil {
 			return call{nr: -1} // it is dead, or outside our pid namespace
 		}
-		var nr int
-		var args [6]uint64
-		if n, _ := fmt.Sscan(string(text), &nr, &args[0], &args[1], &args[2], &args[3], &args[4], &args[5]); n > 0 {
-			return call{nr, args}
+		number, args, _ := strings.Cut(text, " ")
+		if nr, err := strconv.Atoi(number); err == nil {
+			c := call{nr: nr}
+			for i, arg := range strings.SplitN(args, " ", len(c.args)+1) {
+				if i < len(c.args) {
+					c.args[i], _ = strconv.ParseUint(arg, 0, 64) // outside a call there are none
+				}
+			}
+			return c
 		}
 		// It has not gone to sleep yet. time.Sleep would take a millisecond.
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil)
 	}
+}
+
+// readProc returns the start of one of a thread's files. It makes three system calls, where os.ReadFile makes ten.
+func readProc(thread uint32, name string, buf []byte) (string, error) {
+	fd, err := unix.Open("/proc/"+strconv.Itoa(int(thread))+"/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer unix.Close(fd)
+	n, err := unix.Read(fd, buf)
+	return string(buf[:max(n, 0)]), err
 }

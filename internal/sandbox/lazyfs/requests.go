@@ -118,7 +118,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
 		return fuse.OK
 	}
-	if out.AttrValid = fs.watchOf(in.NodeId).attrValid(); out.AttrValid == 0 {
+	if out.AttrValid = fs.attrValid(in.NodeId); out.AttrValid == 0 {
 		if status := fs.announceOpen(&in.InHeader); !status.Ok() {
 			return status
 		}
@@ -224,7 +224,7 @@ func (fs *filesystem) GetXAttr(_ <-chan struct{}, req *fuse.InHeader, name strin
 func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	call := callOf(req.Pid)
 	if !slices.Contains(listingCalls, call.nr) {
-		fs.noteCopy(req.NodeId)
+		fs.noteCopy(req, call)
 		if status := fs.noteBareCopy(req, call); !status.Ok() {
 			return 0, status
 		}

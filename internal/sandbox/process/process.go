@@ -154,7 +154,6 @@ type Sandbox struct {
 	sleeps     map[int]sleep       // by thread: the calls that restart_syscall stands for
 	quiet      map[int]quietThread // by thread, when Idle last said yes
 	quietSince time.Time           // when that Idle began
-	copies     map[uint64]int      // by inode number: see keepsRetrying
 	tracings   map[int]tracing     // by thread
 	lastFiles  *fds.State
 	empties    map[uint64]bool      // for fds, under the gate

@@ -542,7 +542,8 @@ func (a *Account) chargeLocked(until time.Time) {
 	if h.cause != none {
 		from := latest(a.through, a.paidUntil)
 		held := max(until.Sub(from), 0)
-		if a.lost.By[h.cause.chargedAs()] += held; h.cause != Own {
+		a.lost.By[h.cause.chargedAs()] += held
+		if h.cause != Own {
 			a.lost.Brief -= min(a.lost.Brief, held, max(a.briefUntil.Sub(from), 0))
 		}
 	}
