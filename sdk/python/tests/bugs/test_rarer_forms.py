@@ -193,7 +193,6 @@ def test_e2b_does_not_call_a_hold_a_short_timeout(yard):
     expect("with a timeout of 2 s", error_of(2), "another")
 
 
-@pytest.mark.bug("DSK-12", "after a fork: False")
 def test_a_file_keeps_its_mtime_after_thousands_of_other_changes(yard):
     program = """os.system("mkdir /many; cd /many; seq 5000 | xargs touch"); os.utime("/data", (1, 1))
 midway()
