@@ -17,9 +17,10 @@ import (
 
 // A seenThread is as it was at the last look.
 type seenThread struct {
-	wait    stall.Wait
-	process int
-	session uint32
+	// slept is the last wait that was not Runnable.
+	wait, slept stall.Wait
+	process     int
+	session     uint32
 	// runs counts the times that it has been given a core, and ran is how long it has had one.
 	runs int
 	ran  time.Duration
@@ -116,7 +117,10 @@ func lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) 
 	moved := was.since.IsZero() || t.runs != was.runs || t.ran != was.ran
 	if moved || was.wait != stall.Asleep {
 		status, _ := tracee.ReadFields(id, "status")
-		t.wait, t.process, t.session = stall.WaitOf(id, status), int(status.Uint("Tgid", 10)), stall.SessionOf(status)
+		t.wait, t.process, t.session = stall.WaitAgain(id, status, was.slept), int(status.Uint("Tgid", 10)), stall.SessionOf(status)
+		if t.wait != stall.Runnable {
+			t.slept = t.wait
+		}
 	}
 	if moved || t.wait != was.wait {
 		t.since = now
