@@ -13,7 +13,8 @@ import (
 const maxLeftover = 256 << 10
 
 // A spare that is still charged largeLeftover after settleTime, when its mounts have gone, is reclaimed even if memory
-// is not short. Smaller ones are not worth the page cache that others would lose.
+// is not short. Smaller ones are not worth the page cache that others would lose, and nor is one that has more of that than of names:
+// it has read the files that its relatives will want. See journal/real-tasks.md.
 const largeLeftover, settleTime = 8 << 20, time.Second
 
 // maxSpares bounds the groups that wait for their charges to go.
@@ -61,7 +62,10 @@ func (s *Spares) Release(group *Group) error {
 	}
 	s.put(spare)
 	if spare.Names() > largeLeftover {
-		time.AfterFunc(settleTime, func() { spare.reclaimLeftover(largeLeftover) })
+		time.AfterFunc(settleTime, func() {
+			memory, _ := spare.Memory() // a group that has gone has no names either
+			spare.reclaimLeftover(max(largeLeftover, memory.Total-memory.Private))
+		})
 	}
 	return nil
 }
