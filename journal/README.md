@@ -27,7 +27,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Inode numbers across a fork](inode-numbers.md) (its `xino=off` is overturned by [stubs.md](stubs.md))
 - [Device numbers: no general cure](device-numbers.md), overturned by
 - [Stubs at the call sites keep files' numbers](stubs.md)
-- [What a program can see of a copy-up](copy-up.md)
+- [What a program can see of a copy-up](copy-up.md); [what real tasks lose against a container](real-tasks.md)
 - [Large files are cloned](cloned-files.md); [the attempts before that](large-files.md)
 - [Idmapping a disk on Linux 6.18](older-kernels.md)
 
