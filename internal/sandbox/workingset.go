@@ -27,6 +27,8 @@ const (
 	fetchTimeout = time.Minute
 	// A family waits no longer than this for its memory to load.
 	warmTimeout = time.Minute
+	// A sandbox counts as in use if a command ran this shortly before its capture. A long pause takes half of that to reach its last sandbox.
+	activeWithin = 30 * time.Second
 	// Reads of less than leastCluster, with no other this near and data all around, were random ones in something large.
 	neighbourhood = 256 << 10
 	leastCluster  = 4 * snapshot.SlotSize
@@ -81,7 +83,7 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	return fetched
 }
 
-// AwaitWarm loads the shared memory that the sandbox is known to use all over, and waits a while for that.
+// AwaitWarm loads the shared memory that the sandbox is known to use all over, fetches its own pages if it was in use, and waits a while for that.
 func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	defer phase.Enter(ctx, phase.Fetch)()
 	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
@@ -95,6 +97,7 @@ func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	if r != nil {
 		defer panics.Recover(s.loseTo)
 		r.processes.LoadShared(ctx)
+		r.processes.FetchOwn(ctx, s.rt.cfg.Chunks)
 	}
 }
 

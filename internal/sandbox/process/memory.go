@@ -457,7 +457,7 @@ func (r *restorer) remember() error {
 		}
 		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last}
 	}
-	s.bases, s.loads = bases, r.planLoads()
+	s.bases, s.loads, s.own = bases, r.planLoads(), r.planOwn()
 	s.lastFiles = r.state.Files.Watches()
 	s.absent.Store(absent.bytes())
 	return nil

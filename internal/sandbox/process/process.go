@@ -150,6 +150,7 @@ type Sandbox struct {
 	// The map is replaced, never changed.
 	bases      map[fileID]pages
 	loads      []load              // see LoadShared
+	own        []ownPages          // see FetchOwn
 	trackers   map[int]*tracker    // by process
 	sleeps     map[int]sleep       // by thread: the calls that restart_syscall stands for
 	quiet      map[int]quietThread // by thread, when Idle last said yes

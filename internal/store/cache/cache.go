@@ -90,7 +90,9 @@ type Cache struct {
 	damage     damage
 	distance   distance
 	runs       runs
-	otherCopy  atomic.Pointer[OtherCopy]
+	// fetchedAhead is for PrefetchWide.
+	fetchedAhead allowance
+	otherCopy    atomic.Pointer[OtherCopy]
 
 	storeSlots, prefetchSlots, wideSlots, decodeSlots chan struct{}
 
