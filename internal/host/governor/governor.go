@@ -276,7 +276,7 @@ func (l *loop) run() {
 		last = time.Now()
 		waiting := l.policy.Waiting()
 		l.mu.Unlock()
-		if waiting > 0 || l.watch.Closely || time.Since(l.stepped) >= l.interval() || time.Now().After(l.nextDisk) {
+		if waiting > 0 || l.watch.Closely || l.watch.Cores || time.Since(l.stepped) >= l.interval() || time.Now().After(l.nextDisk) {
 			l.step()
 		}
 	}

@@ -240,7 +240,7 @@ func (l *loop) sampleActivity(m *member) {
 	s.Priority = policy.Priority(slices.Index(priorities[:], activity.Priority))
 }
 
-var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Background: jail.Background, policy.Throttled: jail.Throttled}
+var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Lowered: jail.Lowered, policy.Background: jail.Background, policy.Throttled: jail.Throttled}
 
 func (m *member) measureMemory() {
 	m.changed.Store(false)

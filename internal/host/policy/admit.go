@@ -70,6 +70,8 @@ type request struct {
 	unmeasuredUntil time.Duration
 	// long says that a Command has run for long enough to be no longer recent.
 	long bool
+	// express says that a Command has one of the slots that are kept for quick ones.
+	express bool
 }
 
 // A pledge is room that has been granted and does not show in samples yet.
@@ -214,7 +216,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 		}
 		var why Reason
 		switch {
-		case r.Kind == Command && !p.slotIsFree(r):
+		case r.Kind == Command && !p.slotIsFree(r) && !p.expressIsFree(now, r):
 			why = CoresBusy
 		case r.Kind == Command && p.waitsForOffloads(now, r):
 			why = OffloadsBehind

@@ -123,6 +123,8 @@ type Watch struct {
 	Memory bool
 	// Closely is the host at every tick, and also the memory of sandboxes that have not run.
 	Closely bool
+	// Cores is what sandboxes want of those, at every tick.
+	Cores bool
 	// Growth is each sandbox's size, at every measurement of the disk.
 	Growth bool
 	// ActiveWithin is how lately a family must have been called to count towards Memory.SharedInUse.
@@ -163,6 +165,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.plan.Watch = Watch{
 		Memory:       p.usedLately(Low) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[Low]/2 || len(p.queue.waiting) > 0,
 		Closely:      p.usedLately(High) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[High] || step.freeing > 0 || len(p.queue.waiting) > 0,
+		Cores:        p.coresAreBusy(),
 		Growth:       p.roomIsShort(),
 		ActiveWithin: p.activeWithin(),
 	}

@@ -112,6 +112,8 @@ type Priority int
 const (
 	// Normal has its full weight.
 	Normal Priority = iota
+	// Lowered has a small part of it.
+	Lowered
 	// Background has every core that no other sandbox wants.
 	Background
 	// Throttled is Background with a tiny quota, for a fork bomb.

@@ -70,8 +70,14 @@ type Settings struct {
 	// LongestHold is after how long a smaller one is moved all the same, if a call waits for it.
 	LongestHold time.Duration
 
-	// A host runs SlotsPerCore commands for each core, as they spend some of their time waiting for pages.
-	SlotsPerCore float64
+	// A host has SlotsPerCore slots for each core, and at least MinSlots: a command counts in full until it has been measured.
+	SlotsPerCore, MinSlots float64
+	// It has ExpressShare as many again, for sandboxes whose commands have lately used no more than QuickCPU each.
+	ExpressShare float64
+	QuickCPU     time.Duration
+	// While cores are busy a command gives way after QuickTime. Those that are furthest behind do not, up to FavouredShare of the cores.
+	QuickTime     time.Duration
+	FavouredShare float64
 	// A command is long-running after SlotTime, or later if many are. Until it is measured it fills a slot, for SlotIdle at most.
 	SlotTime, SlotIdle time.Duration
 	// A command with a bound on lost time keeps others like it waiting for BoundedTime at most, as it may never end.
@@ -126,11 +132,17 @@ func Defaults() Settings {
 
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,
-		SlotsPerCore: 1.5,
+		SlotsPerCore: 2,
+		MinSlots:     6,
 		BoundedTime:  2 * time.Minute,
 		StartTime:    100 * time.Millisecond,
 		StartSlack:   500 * time.Millisecond,
 		MaxHeadStart: 6 * time.Second,
+
+		ExpressShare:  0.5,
+		QuickCPU:      25 * time.Millisecond,
+		QuickTime:     75 * time.Millisecond,
+		FavouredShare: 0.25,
 
 		CPUBurst:  4 * time.Second,
 		CPUWindow: 30 * time.Second,
