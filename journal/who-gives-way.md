@@ -1,0 +1,47 @@
+# Quick calls pass the queue, and slow ones give way
+
+## Problem
+On the host rig (16a5dea9, fast disk, 60 probes, a shared machine), a fork's first answer took 211 ms on average and 1,110 at p99. Of those, 156 and 1,030 ms were spent in the queue for a [slot](admission-by-cores.md).
+The queue serves first those whose commands have taken longest in all, so a new sandbox goes last, by up to 6 s. Yet the slowest rollouts gained little from that order. They lost most while they ran, as everything that had a slot shared the cores equally:
+one grading used 0.87 s of CPU and waited 2.0 s for cores.
+
+## Options
+| | Outcome |
+|---|---|
+| Tell a quick command by its text | Not built. A shell script can do anything. |
+| Put quick sandboxes first in the one queue | Not built. They would still wait for a slow command to end. |
+| More slots | It helps until the load grows a little more, and every command's own timer then runs for longer. We went from 1.5 to 2 for each core. |
+| **Express slots,** half as many again, for sandboxes whose commands have lately used under 25 ms of CPU each | Kept. A sandbox that has just started or has rested qualifies. |
+| Express commands that prove slow take the next ordinary slot, so that the express slots stay open | Taken out before it was committed. In the policy's simulation it starved a call for ten minutes, as express commands kept taking the ordinary slots. |
+| **A tenth of the CPU weight** after 75 ms, except for those furthest behind, up to a quarter of the cores | Kept |
+| The kernel's idle class in place of a low weight (branch `branches-idle-class`) | Quicker for short calls, by the table below. But a command there can be starved outright while its timers run, and it would lose its lead over [long jobs](long-jobs.md). |
+
+## Figures
+All are single runs on four cores of a busy VM, with the cluster on tmpfs.
+
+Short calls beside six sandboxes that are graded without a pause, with enough slots for all. The variants took turns every 5 s in one run. The times are p50 and p90 in ms.
+
+| | Resident resume | Parked resume | Fork of two |
+|---|---|---|---|
+| Equal weights | 23, 31 | 43, 54 | 59, 80 |
+| A tenth of the weight | 18, 25 | 36, 48 | 45, 57 |
+| The idle class | 14, 20 | 29, 38 | 34, 47 |
+
+`BenchmarkBusyHost` with 64 rollouts, `-seed 1 -arrivals 0.55`, which asks for a little more than the cores have. The times are p50, p90 and the worst, in ms.
+
+| | Resident resume | Fork of two | A rollout's wait |
+|---|---|---|---|
+| Before | 25, 54, 118 | 62, 655, 2,663 | 4,886, 8,102, 9,057 |
+| **2 slots a core, express slots, and weights** | 22, 37, 73 | 64, 86, 323 | 4,450, 6,252, 7,489 |
+| The same with 3 slots a core | 21, 33, 50 | 53, 83, 93 | 3,841, 5,521, 6,661 |
+| The first of those without weights; a test ran beside it | 29, 53, 117 | 90, 192, 304 | 5,690, 8,301, 11,280 |
+
+We kept 2 slots a core. With the express slots that makes 3, which a host of two cores already had, and which bounds how much a command's own timers can lose.
+
+## Costs
+While the cores are busy, a command that gives way runs about half as fast as before in the worst case: three commands share each core, and the favoured ones have a quarter of the cores. Commands with `max_lost` never give way.
+
+## Wrong guesses
+- That admission by cores had doubled group wait since 0.2.0. [A profile of both builds](runs/cost-of-c8c979a7.md) found the same CPU in each, and the slow runs were the loop of evictions, which both builds have. The queue and the wait of forks were its symptoms.
+- Two runs with weights were three and five times slower, which looked like priority inversion. Their cores were partly idle, and the same settings were quick once the cluster was on tmpfs, so we put it down to other work on the machine's disk.
+- Our first comparison of weights showed nothing, since sandboxes that are graded without a pause soon count as long jobs, and were in the idle class in every variant.
