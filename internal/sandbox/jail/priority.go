@@ -96,7 +96,8 @@ func (j *Jail) applyPriorityLocked() {
 	} else {
 		err = errors.Join(j.group.SetCPUIdle(priority >= Background, weight), j.factory.quotas.set(j.group, cores))
 	}
-	if s.applied, s.appliedFactor = priority, factor; err != nil {
+	s.applied, s.appliedFactor = priority, factor
+	if err != nil {
 		s.applied = unsettled
 	}
 }
