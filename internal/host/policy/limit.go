@@ -1,6 +1,9 @@
 package policy
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // At the host's hard limit every thread that allocates must reclaim, from hundreds of cgroups, and so must the offloads that
 // would end that. What the kernel takes is in use, and is read again. These are the last steps before it. See journal/write-behind.md.
@@ -8,32 +11,44 @@ import "time"
 // leavingShare is the least part of the host's memory that is worth waiting for.
 const leavingShare = 64
 
-// halfwayTo returns the memory between a mark and the one below it.
-func (p *Policy) halfwayTo(mark Watermark) uint64 { return (p.ofLimit(mark-1) + p.ofLimit(mark)) / 2 }
+// lastMark lies between Critical and Emergency.
+func (p *Policy) lastMark() uint64 { return (p.ofLimit(Critical) + p.ofLimit(Emergency)) / 2 }
 
 // nearLimit is false of a host that is full only of page cache, which the kernel frees cheaply.
 func (p *Policy) nearLimit() bool {
-	return p.sample.Memory.Used > p.halfwayTo(Emergency) && p.workingSet() > p.ofLimit(Low)
+	return p.sample.Memory.Used > p.lastMark() && p.workingSet() > p.ofLimit(Low)
 }
 
 // mostUnwritten is for the Plan. An offload frees more than it adds to that, but only at its end, so it gets half of the room.
 func (p *Policy) mostUnwritten() uint64 {
 	m := p.sample.Memory
-	return min(m.Unwritten+less(p.halfwayTo(Emergency), p.workingSet())/2, m.Limit/4)
+	return min(m.Unwritten+less(p.lastMark(), p.workingSet())/2, m.Limit/4)
 }
 
-// waitsForOffloads reports whether a command must wait, because programs write faster than the host can offload, and the
-// rest of its memory is needed for the files that they read. The programs then go at the pace of the disk, or of the cores.
-// One command goes ahead in each Interval, since the disk may have stopped.
-func (p *Policy) waitsForOffloads(now time.Duration, r *request) bool {
-	others := less(p.memory.leaving, p.historyOf(r.Sandbox).leaving)
-	if p.workingSet() <= p.halfwayTo(Critical) || others <= p.sample.Memory.Limit/leavingShare {
-		return false
+// allowCommands says how many more commands may start before the next sample, while much is on its way out. Above Critical
+// the host has freed the page cache that is cheap to have back. From there its slots dwindle, until at Emergency it has none.
+func (p *Policy) allowCommands() {
+	p.memory.allowed = math.Inf(1)
+	if used := p.sample.Memory.Used; used > p.ofLimit(Critical) && p.workingSet() > p.ofLimit(Low) {
+		p.memory.allowed = p.slots() * float64(less(p.ofLimit(Emergency), used)) / float64(p.ofLimit(Emergency)-p.ofLimit(Critical))
 	}
-	if now < p.memory.passedAt+p.settings.Interval {
+	for _, r := range p.queue.granted {
+		if r.Kind == Command && !r.long {
+			p.memory.allowed--
+		}
+	}
+}
+
+// waitsForOffloads reports whether a command must wait, because programs write faster than the host can offload. They then go at
+// the pace of the disk, or of the cores. One command goes ahead in each Interval, since the disk may have stopped.
+func (p *Policy) waitsForOffloads(now time.Duration, r *request) bool {
+	state := &p.memory
+	behind := less(state.leaving, p.historyOf(r.Sandbox).leaving) > p.sample.Memory.Limit/leavingShare
+	if behind && state.allowed < 1 && now < state.passedAt+p.settings.Interval {
 		return true
 	}
-	p.memory.passedAt = now
+	state.allowed--
+	state.passedAt = now
 	return false
 }
 

@@ -21,8 +21,10 @@ type memoryState struct {
 	stall float64
 	// offloadable is the memory of idle sandboxes that is about to be offloaded, or could be.
 	offloadable uint64
-	// leaving is the memory that offloads and the disk are about to free. passedAt is when a command last did not wait for that.
-	leaving  uint64
+	// leaving is the memory that offloads and the disk are about to free.
+	leaving uint64
+	// allowed is how many more commands need not wait for that, and passedAt when the last one went ahead.
+	allowed  float64
 	passedAt time.Duration
 	// perSandbox is the working set of the average sandbox that has been called lately.
 	perSandbox    uint64

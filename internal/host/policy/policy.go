@@ -15,9 +15,8 @@
 //	Low        drop second copies          offload idle sandboxes     park idle sandboxes
 //	                                                                  reclaim file names
 //	High       drop unattached files       drop cached file names     refuse forks; move to storage if the disk is spent
-//	(halfway)                              commands wait for offloads
 //	Critical   drop files, idle families   park the long idle;        park busy sandboxes; commands and wakes take turns
-//	                                       refuse new groups
+//	           commands wait for offloads  refuse new groups
 //	(halfway)  offload at once             offloads wait for the disk
 //	Emergency                                                         pauses capture one sandbox at a time
 //
@@ -143,6 +142,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	p.remember()
 	p.settle()
 	p.readMemory(previous)
+	p.allowCommands()
 
 	step := newStep(p)
 	step.holdGrowers()
