@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -180,6 +181,7 @@ func (g *Group) Attach(fd int) (*Space, error) {
 // newSpace returns a Space even if it fails, as the descriptor of a process that runs must not be closed.
 func (g *Group) newSpace(fd int, uffd userfault) (*Space, error) {
 	s := &Space{group: g, id: g.pager.lastID.Add(1), uffd: uffd, seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
+	s.ownVersion = rand.Uint64()
 	g.pager.spaces.Add(1)
 	var err error
 	if keeper := g.pager.cfg.Keeper; keeper != nil {

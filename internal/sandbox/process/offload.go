@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -46,6 +47,8 @@ type visit struct {
 	process *frozenProcess
 	maps    []tracee.Mapping
 	paged   *pager.Space // nil if it has none
+	// alone says that no other process has paged memory, or enough to be offloaded.
+	alone bool
 }
 
 // visitEach calls fn for each process that has written at least that much.
@@ -97,7 +100,16 @@ func (f *Frozen) visit(p *frozenProcess, all allMappings, fn func(*visit) error)
 	if v.paged, err = f.findPaged(v.maps, scratch); err != nil {
 		return err
 	}
+	v.alone = f.isAlone(p, v.paged)
 	return fn(v)
+}
+
+func (f *Frozen) isAlone(p *frozenProcess, paged *pager.Space) bool {
+	spaces := f.sandbox.memory.Spaces()
+	isLarge := func(other *frozenProcess) bool {
+		return other != p && other.threads != nil && writtenBytes(other) >= leastOffload
+	}
+	return (spaces == 0 || spaces == 1 && paged != nil) && !slices.ContainsFunc(f.processes, isLarge)
 }
 
 func (v *visit) offload(ctx context.Context) error {
@@ -142,7 +154,11 @@ func (v *visit) offload(ctx context.Context) error {
 		return err
 	}
 	kept = kept.union(pages(shared).coarse(smallArea))
-	before := heldOrigins(stopped)
+	if v.alone {
+		v.paged.SetVersions(nil) // they would tell its pages from nobody's
+	} else {
+		noteOwn(v.paged, stopped, shared)
+	}
 	err = stopped.Offload(ctx, movable.union(adopted).minus(kept), func(ranges []span) error {
 		v.sandbox.absent.Add(writtenBytes(v.process))
 		for _, r := range ranges {
@@ -151,9 +167,7 @@ func (v *visit) offload(ctx context.Context) error {
 		return v.flush()
 	})
 	// It may have stored some even if it has failed.
-	after := heldOrigins(stopped)
-	v.paged.Distinct = after.minus(before).union(v.paged.Distinct)
-	if after.bytes() >= leastShown {
+	if heldOrigins(stopped).bytes() >= leastShown {
 		v.sandbox.paged.note(v.process.pid, int32(v.process.threads[0].status.Uint("NStgid", 10)), v.paged, true)
 	}
 	return err
