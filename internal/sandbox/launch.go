@@ -71,6 +71,9 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		return err
 	}
 	defer j.KeepThawed()()
+	if !s.trial {
+		j.Cgroup().KeepOpen()
+	}
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge}
 	r.memory = s.rt.pager.NewGroup(func(why error) { s.launcher.failMemory(r, why) })
 	s.rt.cfg.Scratch.Retain(r.mapped)

@@ -53,6 +53,7 @@ func (s *Spares) Release(group *Group) error {
 	group.mu.Lock()
 	group.released = true
 	group.mu.Unlock()
+	group.closeFiles()
 	if killed { // that count cannot be reset
 		return group.Remove()
 	}
