@@ -158,14 +158,17 @@ func janitorCommand() *cobra.Command {
 	return cmd
 }
 
+const tryEveryUsage = "restore every capture on trial, even if one of its shape has been; that doubles the CPU time of a small sandbox's pause"
+
 type hostFlags struct {
 	roleFlags
-	dir           string
-	memory, cache size
-	processes     uint64
-	egress        egressFlags
-	wedgedAfter   time.Duration
-	lease         leaseFlag
+	dir             string
+	memory, cache   size
+	processes       uint64
+	egress          egressFlags
+	wedgedAfter     time.Duration
+	lease           leaseFlag
+	tryEveryCapture bool
 	// part says which of a host's four processes this is. The warden starts the
 	// others with its own arguments.
 	part string
@@ -198,6 +201,7 @@ func hostCommand() *cobra.Command {
 	f.egress.add(flags)
 	flags.DurationVar(&f.wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
 	f.lease.add(flags)
+	flags.BoolVar(&f.tryEveryCapture, "try-every-capture", false, tryEveryUsage)
 	flags.StringVar(&f.part, "part", "warden", "")
 	_ = flags.MarkHidden("part") // it was just added
 	return cmd
@@ -269,6 +273,7 @@ func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
 	}
 	config.Lease = f.lease.length
 	config.Services = append(blob.Hosts(f.store), f.etcd...)
+	config.Sandbox.TryEveryCapture = f.tryEveryCapture
 	if err := f.egress.apply(&config.Sandbox); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ func upCommand() *cobra.Command {
 	var memory, cache, capacity size
 	var wedgedAfter time.Duration
 	var lease leaseFlag
+	var tryEveryCapture bool
 	var egress egressFlags
 	var rules callerFlags
 	var etcd etcdFlags
@@ -48,6 +49,9 @@ storage; start again with the same DIR to have them back.`,
 			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10), "--wedged-after", wedgedAfter.String()}
 			config.HostFlags = append(config.HostFlags, "--host-lease", lease.length.String())
 			config.HostFlags = append(config.HostFlags, egress.args()...)
+			if tryEveryCapture {
+				config.HostFlags = append(config.HostFlags, "--try-every-capture")
+			}
 			if cache != 0 {
 				config.HostFlags = append(config.HostFlags, "--cache", cache.String())
 			}
@@ -69,6 +73,7 @@ storage; start again with the same DIR to have them back.`,
 	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "let --listen be beyond loopback, although the API key then crosses the network in the clear")
 	flags.Var(&memory, "host-memory", "each host's memory (default 8GiB, or an equal share of the machine's)")
 	flags.Var(&cache, "host-cache", "the most that each host's cached chunks may take of the disk (default 16GiB)")
+	flags.BoolVar(&tryEveryCapture, "try-every-capture", false, tryEveryUsage)
 	flags.DurationVar(&wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
 	lease.add(flags)
 	egress.add(flags)

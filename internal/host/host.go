@@ -329,6 +329,9 @@ func (h *Host) reportedLoad() *api.Load {
 	if h.storageShort.Load() { // the host itself is healthy
 		load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
 	}
+	if problem := h.runtime.ShapeProblem(); problem != "" { // it is only slower for that
+		load.Problems = append(load.Problems, problem)
+	}
 	return load
 }
 

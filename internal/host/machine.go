@@ -76,6 +76,7 @@ type Runtime interface {
 	ResetConnections()
 	SavedLog(context.Context, snapshot.Root) (*api.CommandLog, error)
 	SetDeny([]netip.Prefix)
+	ShapeProblem() string
 	Slowness() uint64
 	Stalls() *stall.Tracker
 	WaitForStore()

@@ -28,7 +28,7 @@ const commandsMiB = 8
 
 // Programs check their memory while all that a host does to it is done, or given up, at random moments.
 func TestRandomMemory(t *testing.T) {
-	y, end := newYard(t), time.Now().Add(*randomFor)
+	y, end := newYard(t).another(t, 6<<30, Config{TryEveryCapture: true}), time.Now().Add(*randomFor)
 	moves, poolMiB := 12, []uint64{48, 96}
 	if *randomFor > 0 {
 		moves, poolMiB = 60, []uint64{48, 96, 256, 448}

@@ -7,7 +7,7 @@
 //   - Whatever changes a sandbox from outside holds its gate, and a capture
 //     holds the gate alone. So a call's effect and its idempotency key are in a
 //     snapshot together or not at all.
-//   - A capture is restored once, on trial, before it is given out and before anything is taken from its processes (trial.go).
+//   - A capture, or one of its shape, is restored on trial before it is given out and before anything is taken from its processes (trial.go).
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
 // Lock order: parking.waking, Sandbox.gate, Resources.holding, jobs.reviewing, command.Table.mu, Sandbox.mu, Runtime.mu.
@@ -94,6 +94,9 @@ type Config struct {
 	AllowServices []netip.AddrPort
 	// Fenced, if set, reports whether the host has lost the right to run sandboxes. No byte leaves them while it has.
 	Fenced func() bool
+	// TryEveryCapture restores even the captures of a known shape on trial. It is off, as it doubles the CPU time of a small sandbox's pause.
+	// Turn it on to check that shapes leave nothing out, as the long tests do. See journal/shapes.md.
+	TryEveryCapture bool
 	// Level, if set, returns the cluster's level, for the sandboxes that start from then on. Otherwise that is level.Top.
 	Level func() level.Level
 }
@@ -113,6 +116,7 @@ type Runtime struct {
 	health   *health.Monitor
 	grown    hostGrowth
 	arrivals arrivals
+	shapes   knownShapes
 	// trialBytes is the memory that trials have claimed.
 	trialBytes atomic.Int64
 	// capacity is for LimitMemory, and frozen for Frozen in nanoseconds.

@@ -124,6 +124,7 @@ func start(c *Cluster) *Cluster {
 	t := c.t
 	t.Helper()
 	t.Cleanup(func() {
+		c.checkShapes()
 		if t.Failed() {
 			c.showLogs()
 			t.Log(c.Goroutines())

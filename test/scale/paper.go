@@ -50,6 +50,8 @@ func (*paperRuntime) Alone(ctx context.Context) (context.Context, func(), error)
 	return ctx, func() {}, nil
 }
 
+func (*paperRuntime) ShapeProblem() string { return "" }
+
 func (*paperRuntime) SavedLog(context.Context, snapshot.Root) (*api.CommandLog, error) {
 	return new(api.CommandLog), nil
 }

@@ -56,7 +56,7 @@ var (
 
 func TestZDTM(t *testing.T) {
 	commands := listTests(t)
-	cluster := clustertest.Start(t, "--hosts", "2", "--host-memory", "8GiB", "--host-cache", "1GiB")
+	cluster := clustertest.Start(t, "--try-every-capture", "--hosts", "2", "--host-memory", "8GiB", "--host-cache", "1GiB")
 	installed := install(t, cluster, slices.Collect(maps.Keys(commands)))
 	cluster.CollectMeanwhile()
 	var mu sync.Mutex
