@@ -45,7 +45,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Start times: a file mounted over `/proc/PID/stat`](start-times.md)
 - [A restored process keeps its resident size](resident-size.md)
 - [Pauses that were refused: half-read listings, and debuggers](refused-pauses.md)
-- [The trial restore](trial-restore.md)
+- [The trial restore](trial-restore.md), and [each shape is tried once](shapes.md)
 - [The parts of a sandbox](parts-of-a-sandbox.md)
 - [A Python between its two looks](comparing-python.md) (replaced by [stubs.md](stubs.md))
 
