@@ -117,3 +117,29 @@ func TestABlockedSignalIsNoWork(t *testing.T) {
 	b := newWorld(t).startPython(`signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); os.kill(os.getpid(), signal.SIGUSR1)`)
 	b.until("it had nothing to do", func() bool { b.awaitIdle(); return b.capture(true).nextTimer == Never })
 }
+
+// A watch reads nothing while the sandbox does not run, and must still see the timers that it has found come nearer.
+func TestAWatchSeesATimerOfAStillSandboxFallDue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for _, setUp := range []string{
+		`threading.Thread(target=time.sleep, args=[500]).start()`,
+		`import struct; libc.timerfd_settime(libc.timerfd_create(1, 0), 0, struct.pack("4q", 0, 0, 500, 0), None)`,
+		`signal.signal(signal.SIGALRM, lambda *_: None); signal.alarm(500)`,
+	} {
+		b := w.startPython(setUp)
+		var watch TimerWatch
+		b.until("no timer was near", func() bool {
+			b.awaitIdle()
+			watch.sandbox = nil
+			return len(watch.Due(t.Context(), b.Sandbox, 1, time.Minute)) == 0 && watch.soonest > time.Minute && watch.soonest != Never
+		})
+		looked := watch.lookedAt
+		if due := watch.Due(t.Context(), b.Sandbox, 1, time.Minute); due != nil || !watch.lookedAt.Equal(looked) {
+			t.Errorf("after %q it looked again, and found %v", setUp, due)
+		}
+		if watch.Due(t.Context(), b.Sandbox, 1, 500*time.Second) == nil {
+			t.Errorf("after %q no timer is due", setUp)
+		}
+	}
+}
