@@ -114,13 +114,22 @@ var shapesOfNames = otter.Must(&otter.Options[shape, shape]{MaximumSize: 1 << 12
 func (rt *Runtime) shapeOfNames(ctx context.Context, dir snapshot.Tree, paths []openedPath) (shape, error) {
 	sum := sha256.New()
 	fmt.Fprintln(sum, dir.Hash())
-	uses, beneath := map[string]fds.Use{}, map[string][]openedPath{}
+	type child struct {
+		use     fds.Use
+		beneath []openedPath
+	}
+	children := map[string]child{}
 	for _, p := range paths {
 		fmt.Fprintf(sum, "%q %t %t\n", p.path, p.use.Maps, p.use.Writes)
-		if name, rest, deeper := strings.Cut(p.path, "/"); deeper {
-			uses[name], beneath[name] = uses[name], append(beneath[name], openedPath{rest, p.use})
-		} else if name != "" {
-			uses[name] = p.use
+		name, rest, deeper := strings.Cut(p.path, "/")
+		c := children[name]
+		if deeper {
+			c.beneath = append(c.beneath, openedPath{rest, p.use})
+		} else {
+			c.use = p.use
+		}
+		if name != "" {
+			children[name] = c
 		}
 	}
 	key := shape(sum.Sum(nil))
@@ -128,7 +137,7 @@ func (rt *Runtime) shapeOfNames(ctx context.Context, dir snapshot.Tree, paths []
 		return known, nil
 	}
 	sum.Reset()
-	for _, name := range slices.Sorted(maps.Keys(uses)) {
+	for _, name := range slices.Sorted(maps.Keys(children)) {
 		entry, err := snapshot.Lookup(ctx, rt.cfg.Chunks, dir, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			fmt.Fprintf(sum, "no %q\n", name)
@@ -136,11 +145,11 @@ func (rt *Runtime) shapeOfNames(ctx context.Context, dir snapshot.Tree, paths []
 		} else if err != nil {
 			return shape{}, err
 		}
-		if err := writeEntry(sum, entry, uses[name]); err != nil {
+		if err := writeEntry(sum, entry, children[name].use); err != nil {
 			return shape{}, err
 		}
-		if beneath[name] != nil {
-			names, err := rt.shapeOfNames(ctx, entry.Dir, beneath[name])
+		if beneath := children[name].beneath; beneath != nil {
+			names, err := rt.shapeOfNames(ctx, entry.Dir, beneath)
 			if err != nil {
 				return shape{}, err
 			}
