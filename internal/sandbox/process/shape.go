@@ -78,7 +78,7 @@ func (r *restorer) reduceMemory(memory *state.Memory, l *layout) error {
 		if a.File != 0 && held != nil {
 			end = held[len(held)-1].End
 		}
-		a.Inherited, a.Changed, a.Patched, a.Distinct = nil, nil, nil, nil
+		a.Inherited, a.Changed, a.Patched, a.Versions = nil, nil, nil, nil
 		for _, kind := range []pages{a.base, a.own, a.copied} {
 			a.Changed = append(a.Changed, uint64(min(len(kind), 1)))
 		}
