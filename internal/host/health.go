@@ -83,8 +83,9 @@ func (h *Host) writer() blob.Store { return notingStore{h.config.Store, &h.store
 // keepProbingWrites runs apart from the other probe, which may be waiting for a write.
 func (h *Host) keepProbingWrites() {
 	for delay := failingInterval; sleep(h.life, delay); delay = probeInterval {
-		if h.storeProblem() == "" {
+		if h.storeProblem() == "" && !h.store.WasWritten() {
 			h.probeWrites()
+			h.store.WasWritten() // the probe's own write does not spare the next one
 		}
 	}
 }

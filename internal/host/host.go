@@ -98,6 +98,8 @@ type Host struct {
 	fetching chan struct{}
 	// alone is held to pause a sandbox for which there was no room beside others.
 	alone chan struct{}
+	// unstored bounds the bytes of the groups that have given up their turn at pausing, and wait for the store.
+	unstored *semaphore.Weighted
 	// resuming bounds the sandboxes of batches that have been claimed and not yet started.
 	resuming  *semaphore.Weighted
 	batches   batches
@@ -155,7 +157,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		pausing: make(chan struct{}, 3+given.Cores/8),
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
-	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
+	h.resuming, h.unstored = semaphore.NewWeighted(4*int64(cap(h.working))), semaphore.NewWeighted(mostUnstored)
 	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"), h.ledger.ClusterID())
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)

@@ -2,7 +2,7 @@ package host
 
 import (
 	"context"
-	"slices"
+	"maps"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -13,22 +13,28 @@ import (
 // (ledger/store_saved.go).
 type keptWitnesses struct {
 	mu sync.Mutex
-	// all is in the order in which they were added.
-	all []keptWitness
+	// publishable has each whose write has begun, and says whether any of its writes followed a save.
+	publishable map[ledger.Witness]bool
+	// last is known to be stored.
+	last ledger.Witness
 	// needless has the names that the next sweep deletes. By then every role has heard of the witness that replaces them,
 	// and a store that allows one change a second to a name takes the deletion.
 	needless []string
 }
 
-type keptWitness struct {
-	ledger.Witness
-	publishable bool
-}
-
 func (k *keptWitnesses) add(w ledger.Witness, publishable bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.all = append(k.all, keptWitness{w, publishable})
+	if k.publishable == nil {
+		k.publishable = map[ledger.Witness]bool{}
+	}
+	k.publishable[w] = k.publishable[w] || publishable
+}
+
+func (k *keptWitnesses) noteStored(w ledger.Witness) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.last = w
 }
 
 // sweep sends at most one request, where the store deletes in batches. Calls must not overlap.
@@ -37,12 +43,8 @@ func (k *keptWitnesses) sweep(ctx context.Context, published ledger.Witness, sto
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.needless = nil
-	if len(k.all) == 0 {
-		return
-	}
-	last := k.all[len(k.all)-1]
-	k.all = slices.DeleteFunc(k.all, func(w keptWitness) bool {
-		if w.Witness == last.Witness || w.publishable && !w.Before(published) {
+	maps.DeleteFunc(k.publishable, func(w ledger.Witness, publishable bool) bool {
+		if !w.Before(k.last) || publishable && !w.Before(published) {
 			return false
 		}
 		k.needless = append(k.needless, w.Name())

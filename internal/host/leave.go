@@ -187,7 +187,7 @@ func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Fa
 	}
 	saved, err := up.Add(h.life, capture.Root, b.record.Root)
 	if err == nil {
-		err = up.Flush(h.life)
+		err = up.Flush(h.life, &saved)
 	}
 	if err != nil {
 		up.KeepFor(b.id)

@@ -13,7 +13,6 @@ import (
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
@@ -115,6 +114,17 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 		return h.resume(ctx, req, admitted)
 	}
 
+	// A batch takes no turn until its packs are here, or those that wait for one slow disk would soon have all the turns.
+	if h.unfit(req.Elsewhere) == nil {
+		reachable, done := h.whileFit(true)
+		fetched := phase.Enter(ctx, phase.Fetch)
+		stop := context.AfterFunc(ctx, done)
+		_ = h.chunks.LoadWhole(reachable, wholePacks(claimable(req))) // whoever needs one that has failed tries again
+		stop()
+		done()
+		fetched()
+	}
+
 	// A batch that has waited already, for room or for a dead host's term, neither waits for others nor is waited for.
 	together := &h.batches
 	if req.Queue.AsDuration() > 0 || req.Waited.AsDuration() > time.Second {
@@ -177,7 +187,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			wasLost[b] = b.record != nil && !b.record.Paused()
 		}
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
-		h.prefetchResumedLocked(claimed)
+		h.chunks.PrefetchWhole(wholePacks(recordsOf(claimed)))
 		fit, done := h.whileFit(req.Elsewhere)
 		defer done()
 		outcomes := h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
@@ -232,25 +242,6 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 func warnUnsalvaged(outcome *api.Outcome, record *ledger.Sandbox, req *api.HostBatch) {
 	if req.Salvaged && len(req.Labels) == 0 && req.Generations[outcome.Id] == 0 && outcome.Generation > 1 && !record.TookSalvageOf(outcome.Generation-1) {
 		outcome.Warnings = append(slices.Clip(outcome.Warnings), "it was not lost, or had been recovered already, so it may lack its salvaged files")
-	}
-}
-
-// prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.
-// They will want most of them, and the store is shorter of requests than of bytes.
-func (h *Host) prefetchResumedLocked(claimed map[*box]error) {
-	packs := map[pack.ID]bool{}
-	for b, err := range claimed {
-		if err != nil {
-			continue
-		}
-		for _, id := range b.record.Root.Packs {
-			if !id.IsShared() {
-				packs[id] = true
-			}
-		}
-	}
-	if len(claimed) >= leastSiblings && len(packs) <= len(claimed) {
-		h.chunks.PrefetchWhole(slices.Collect(maps.Keys(packs)))
 	}
 }
 

@@ -261,7 +261,7 @@ func (h *Host) storeSalvage(ctx context.Context, b bequest, capture *sandbox.Cap
 	defer up.Close()
 	saved, err := up.Add(ctx, capture.Root, record.Root)
 	if err == nil {
-		err = up.Flush(ctx)
+		err = up.Flush(ctx, &saved)
 	}
 	if err != nil {
 		return err

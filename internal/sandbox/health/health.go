@@ -158,7 +158,11 @@ func (m *Monitor) Run(ctx context.Context) {
 			served = r.at
 		}
 		if store := m.config.Store; store != nil {
-			store.silence.Store(int64(min(r.store.Outage(), r.at.Sub(served)))) // a read's time in a queue that moved is no silence
+			silence := min(r.store.Outage(), r.at.Sub(served)) // a read's time in a queue that moved is no silence
+			if silence > strandedAfter/2 {                     // one slow disk is as slow for every other host
+				silence = min(silence, m.config.Chunks.Unanswered())
+			}
+			store.silence.Store(int64(silence))
 		}
 		offer(m.ticks)
 		offer(questions)

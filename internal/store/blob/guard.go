@@ -3,8 +3,10 @@ package blob
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -117,7 +119,7 @@ func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
 	if at, ok := g.passed.Load(c); ok && time.Since(at.(time.Time)) < guardRest {
 		return nil
 	}
-	err := g.isCurrent(ctx, endpointView{s, c, g.prefix})
+	err := g.isCurrent(ctx, patientView{endpointView{s, c, g.prefix}})
 	if err == nil {
 		err = g.checkAgreement(ctx, s, c)
 	}
@@ -164,4 +166,36 @@ func (v endpointView) Names(ctx context.Context, prefix string) (names []string,
 		names = append(names, strings.TrimPrefix(o.Key, v.prefix))
 	}
 	return names, ctx.Err() // a cancelled listing just stops
+}
+
+// A patientView is for the guard, which every save of every host waits for.
+type patientView struct{ endpointView }
+
+// Has also asks the bucket's index if the object's own disk is slow.
+func (v patientView) Has(ctx context.Context, name string) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var listed atomic.Bool
+	defer time.AfterFunc(leastLate, func() {
+		if v.store.reads.throttle.current() != nil {
+			return
+		}
+		if names, _ := v.Names(ctx, name); slices.Contains(names, name) {
+			listed.Store(true)
+			cancel()
+		}
+	}).Stop()
+	// A read that the store refuses takes its turn again. Giving up would cost a listing, or the whole write once more.
+	for throttle := &v.store.reads.throttle; ; {
+		began := time.Now()
+		_, isObjects, err := v.store.read(ctx, v.client, v.prefix+name, 0, 1)
+		if !isThrottled(err) {
+			return err == nil && isObjects || listed.Load()
+		}
+		holdRename(ctx, true)
+		throttle.note(began, err)
+		if queue := throttle.current(); queue != nil {
+			queue.await(ctx, true)
+		}
+	}
 }
