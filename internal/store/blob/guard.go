@@ -39,6 +39,8 @@ type guarding struct {
 	recovered sync.Map
 	// agreements has each endpoint's.
 	agreements sync.Map
+	// comparingWithAll is held while one of many endpoints is compared with all others.
+	comparingWithAll sync.Mutex
 }
 
 // Guarded is Prefixed, but asks isCurrent about each Put under that prefix. An endpoint that fails hasMark has no say about others' writes.
