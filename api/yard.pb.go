@@ -4398,7 +4398,9 @@ type Load struct {
 	// The highest memory limit that it can honour for one sandbox.
 	MostSandboxMemory uint64 `protobuf:"varint,40,opt,name=most_sandbox_memory,json=mostSandboxMemory,proto3" json:"most_sandbox_memory,omitempty"`
 	// Its own disk fails, so it takes no sandboxes.
-	DiskFails     bool `protobuf:"varint,81,opt,name=disk_fails,json=diskFails,proto3" json:"disk_fails,omitempty"`
+	DiskFails bool `protobuf:"varint,81,opt,name=disk_fails,json=diskFails,proto3" json:"disk_fails,omitempty"`
+	// How many sandboxes it has been asked to pause or resume, and has yet to answer for.
+	Moving        uint32 `protobuf:"varint,240,opt,name=moving,proto3" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4578,6 +4580,13 @@ func (x *Load) GetDiskFails() bool {
 		return x.DiskFails
 	}
 	return false
+}
+
+func (x *Load) GetMoving() uint32 {
+	if x != nil {
+		return x.Moving
+	}
+	return 0
 }
 
 type EvictRequest struct {
@@ -8220,7 +8229,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
 	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
 	"\tanswering\x18\a \x01(\bR\tanswering\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"\xb9\x05\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\xd2\x05\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
@@ -8246,7 +8255,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bproblems\x18\x1f \x03(\tR\bproblems\x12.\n" +
 	"\x13most_sandbox_memory\x18( \x01(\x04R\x11mostSandboxMemory\x12\x1d\n" +
 	"\n" +
-	"disk_fails\x18Q \x01(\bR\tdiskFailsJ\x04\b\r\x10\x0e\"<\n" +
+	"disk_fails\x18Q \x01(\bR\tdiskFails\x12\x17\n" +
+	"\x06moving\x18\xf0\x01 \x01(\rR\x06movingJ\x04\b\r\x10\x0e\"<\n" +
 	"\fEvictRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"4\n" +

@@ -95,7 +95,9 @@ func (h *Host) attend(ids []string) (done func()) {
 	for i, id := range ids {
 		boxes[i] = h.enterBox(id)
 	}
+	h.moving.Add(int64(len(ids)))
 	return func() {
+		h.moving.Add(-int64(len(ids)))
 		for _, b := range boxes {
 			h.leaveBox(b)
 		}

@@ -100,6 +100,8 @@ type Host struct {
 	alone chan struct{}
 	// unstored bounds the bytes of the groups that have given up their turn at pausing, and wait for the store.
 	unstored *semaphore.Weighted
+	// moving counts the sandboxes of the pauses and resumes that are under way.
+	moving atomic.Int64
 	// resuming bounds the sandboxes of batches that have been claimed and not yet started.
 	resuming  *semaphore.Weighted
 	batches   batches
@@ -327,7 +329,7 @@ func (h *Host) renew() {
 func (h *Host) reportedLoad() *api.Load {
 	load := proto.CloneOf(h.load.Load())
 	load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.disk.Problem() != ""
-	load.StoreUnchecked = h.storeUnchecked.Load()
+	load.StoreUnchecked, load.Moving = h.storeUnchecked.Load(), uint32(h.moving.Load())
 	if h.storageShort.Load() { // the host itself is healthy
 		load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
 	}
