@@ -117,12 +117,8 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	// A batch takes no turn until its packs are here, or those that wait for one slow disk would soon have all the turns.
 	if h.unfit(req.Elsewhere) == nil {
 		reachable, done := h.whileFit(true)
-		fetched := phase.Enter(ctx, phase.Fetch)
-		stop := context.AfterFunc(ctx, done)
-		_ = h.chunks.LoadWhole(reachable, wholePacks(claimable(req))) // whoever needs one that has failed tries again
-		stop()
+		loadBatch(ctx, reachable, h.chunks, claimable(req))
 		done()
-		fetched()
 	}
 
 	// A batch that has waited already, for room or for a dead host's term, neither waits for others nor is waited for.

@@ -1,11 +1,16 @@
 package host
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/store/blob"
+	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
+	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
 // wholePacks returns the packs of many small siblings, images' aside, or none for any other batch.
@@ -23,6 +28,38 @@ func wholePacks(records []*ledger.Sandbox) []pack.ID {
 		return nil
 	}
 	return slices.Collect(maps.Keys(packs))
+}
+
+// loadBatch waits for those of a batch's wholePacks that its processes need, until ctx or reachable ends.
+// Others may be a stranger's packages, which many batches share and few read. Whoever needs one that has failed tries again.
+func loadBatch(ctx, reachable context.Context, chunks *cache.Cache, records []*ledger.Sandbox) {
+	if len(wholePacks(records)) == 0 {
+		return
+	}
+	defer phase.Enter(ctx, phase.Fetch)()
+	ctx, cancel := context.WithCancel(blob.Optional(ctx))
+	defer cancel()
+	defer context.AfterFunc(reachable, cancel)()
+	packs := map[pack.ID]bool{}
+	load := func() error {
+		return chunks.LoadWhole(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(packs)), pack.ID.IsShared))
+	}
+	for _, r := range records {
+		packs[r.Root.Manifest.Pack] = true
+	}
+	if load() != nil {
+		return
+	}
+	for _, r := range records {
+		needed, err := snapshot.ProcessPacks(ctx, chunks, r.Root)
+		if err != nil {
+			return
+		}
+		for _, id := range needed {
+			packs[id] = true
+		}
+	}
+	_ = load()
 }
 
 // recordsOf returns the records of the claims that have succeeded.

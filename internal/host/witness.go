@@ -32,6 +32,9 @@ type witnesses struct {
 	covered, saved atomic.Int64
 	// published is covered, for the witnesses that renewals publish. A resume's may cover a save that had yet to be noted.
 	published atomic.Int64
+	// abandoned is the latest whose caller has stopped waiting, and finishing says that a goroutine waits in its place.
+	abandoned atomic.Int64
+	finishing atomic.Bool
 	// took is how long the last one took, in nanoseconds.
 	took    atomic.Int64
 	round   singleflight.Group
@@ -52,8 +55,13 @@ func (h *Host) witness(ctx context.Context, rev int64) error {
 				return api.Errorf(api.Unavailable, "host %s cannot record its work in the store: %v", h.config.Name, round.Err)
 			}
 		case <-ctx.Done():
-			if h.life.Err() == nil {
-				go func() { _ = h.witness(h.life, rev) }() // nobody waits for it
+			w := &h.witnesses
+			raise(&w.abandoned, rev)
+			if h.life.Err() == nil && w.finishing.CompareAndSwap(false, true) {
+				go func() {
+					defer w.finishing.Store(false)
+					_ = h.witness(h.life, w.abandoned.Load()) // nobody waits for it, and witnessSaves takes any that come meanwhile
+				}()
 			}
 			return ctx.Err()
 		}
@@ -77,16 +85,20 @@ func (w *witnesses) noteSave(records []ledger.Record) {
 		case *ledger.Image:
 			rev = r.Rev
 		}
-		for was := w.saved.Load(); was < rev && !w.saved.CompareAndSwap(was, rev); {
-			was = w.saved.Load()
-		}
+		raise(&w.saved, rev)
+	}
+}
+
+func raise(highest *atomic.Int64, rev int64) {
+	for was := highest.Load(); was < rev && !highest.CompareAndSwap(was, rev); {
+		was = highest.Load()
 	}
 }
 
 // witnessSaves covers those whose call goes on, as a long pause does, or has given up.
 func (h *Host) witnessSaves() {
 	for sleep(h.life, savePatience) {
-		_ = h.witness(h.life, h.witnesses.saved.Load()) // the next round tries again
+		_ = h.witness(h.life, max(h.witnesses.saved.Load(), h.witnesses.abandoned.Load())) // the next round tries again
 	}
 }
 
@@ -184,7 +196,7 @@ type witnessTry struct {
 }
 
 // race raises another witness whenever the last is late, as only a new name lies on other disks. Any of them will do.
-func (w *witnesses) race(ctx context.Context, raise func(again bool) (ledger.Witness, int64, error),
+func (w *witnesses) race(ctx context.Context, next func(again bool) (ledger.Witness, int64, error),
 	put func(_ context.Context, _ ledger.Witness, followsSave bool) error,
 ) (witnessTry, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -193,7 +205,7 @@ func (w *witnesses) race(ctx context.Context, raise func(again bool) (ledger.Wit
 	var try func(again bool)
 	try = func(again bool) {
 		var t witnessTry
-		if t.witness, t.rev, t.err = raise(again); t.err == nil {
+		if t.witness, t.rev, t.err = next(again); t.err == nil {
 			t.followsSave = w.saved.Load() > w.published.Load()
 			t.err = w.renames.Watch(ctx, 0, func() { go try(true) }, func(ctx context.Context) error { return put(ctx, t.witness, t.followsSave) })
 		} else if again && !errors.Is(t.err, ledger.ErrDead) { // the earlier ones go on

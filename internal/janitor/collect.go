@@ -38,6 +38,7 @@ func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
 
 // collect deletes the packs that no root reaches, adds them to res, and returns the others.
 func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left listing, err error) {
+	j.giveWay(ctx, time.Now())
 	if left, err = j.measure(ctx); err != nil {
 		return nil, err
 	}

@@ -161,7 +161,7 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	if !w.promising(records) {
 		return nil
 	}
-	s, err := c.takeSurvey(blob.Optional(ctx), c.reader, records, within, c.giveWay)
+	s, err := c.takeSurvey(blob.Optional(ctx), c.reader, records, within, func() { c.giveWay(ctx, c.began) })
 	if err != nil {
 		return err
 	}
@@ -259,7 +259,7 @@ type uploads struct{ *pack.Uploader }
 func (c *compaction) rewrite(ctx context.Context, rewriter *snapshot.Rewriter, uploader *pack.Uploader, upload pack.UploadID, group, lenders []ledger.Record) error {
 	roots, errs := make([]snapshot.Root, len(group)), make([]error, len(group))
 	err := c.byKind(ctx, group, func(i int) {
-		c.giveWay(ctx)
+		c.giveWay(ctx, c.began)
 		roots[i], errs[i] = rewriter.Rewrite(ctx, *ledger.RootOf(group[i]))
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 )
 
 // A preemption needs all of the store, and would undo what a compaction does for its sandboxes. So compaction keeps out of its way.
+// So does collection, which lists the whole bucket, and makes a mark that every host must read before its next save.
 const (
 	// watchedPaused is how many paused sandboxes stand for all.
 	watchedPaused = 32
@@ -31,9 +32,9 @@ func isPreempting(members []ledger.Status) bool {
 }
 
 // giveWay waits while a preemption is under way, unless the store has a capacity, and may need the room for it.
-// A compaction that is older than compactInterval waits no more, so a cluster that always pauses is still compacted.
-func (c *compaction) giveWay(ctx context.Context) {
-	for ctx.Err() == nil && !c.capped.Load() && time.Since(c.began) < compactInterval && isPreempting(c.members.List()) {
+// Work that began compactInterval ago waits no more, so it is also done in a cluster that always pauses.
+func (j *Janitor) giveWay(ctx context.Context, began time.Time) {
+	for ctx.Err() == nil && !j.capped.Load() && time.Since(began) < compactInterval && isPreempting(j.members.List()) {
 		select {
 		case <-time.After(ledger.RenewInterval):
 		case <-ctx.Done():

@@ -20,7 +20,7 @@ func TestCompactionWaitsForAPreemption(t *testing.T) {
 		"a few pauses":        {&api.Load{Resident: 10, Moving: 10}, true, 0, lasts / 2},
 		"one host's drain":    {&api.Load{Resident: 300_000, Moving: 512}, true, 0, lasts / 2},
 		"a preemption":        {&api.Load{Resident: 800, Moving: 512}, true, lasts, 2 * lasts},
-		"one that never ends": {&api.Load{Resident: 800, Moving: 512}, false, compactInterval, (maxCompactions + 1) * compactInterval},
+		"one that never ends": {&api.Load{Resident: 800, Moving: 512}, false, compactInterval, 2 * (maxCompactions + 1) * compactInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

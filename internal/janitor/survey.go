@@ -27,14 +27,14 @@ type survey struct {
 }
 
 // takeSurvey walks records, which are in the order of ledger.ReadRoots. giveWay, unless it is nil, is called before each.
-func (j *Janitor) takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool, giveWay func(context.Context)) (*survey, error) {
+func (j *Janitor) takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool, giveWay func()) (*survey, error) {
 	s := &survey{
 		reader: reader, wanted: wanted,
 		chunks: map[pack.ID]map[uint32]pack.Ref{}, failed: map[ledger.Record]error{},
 	}
 	return s, j.byKind(ctx, records, func(i int) {
 		if giveWay != nil {
-			giveWay(ctx)
+			giveWay()
 		}
 		s.walk(ctx, records[i])
 	})

@@ -16,7 +16,8 @@ func (l *Ledger) PartOf(store blob.Store) blob.Store {
 // findMark asks nothing of etcd, as uploads go on without it.
 func (l *Ledger) findMark(ctx context.Context, endpoint blob.View) error {
 	stored, _ := l.proof.newest.sought()
-	if stored == 0 || endpoint.Has(ctx, StoreMarkName(stored)) {
+	// A janitor deletes each mark once it has made the next, which this process may have yet to hear of.
+	if stored == 0 || endpoint.Has(ctx, StoreMarkName(stored)) || endpoint.Has(ctx, StoreMarkName(stored+1)) {
 		return nil
 	}
 	for range 2 { // a listing can miss both the mark that went and the one that came

@@ -155,34 +155,56 @@ func (l *Ledger) PublishedWitness() Witness {
 
 // findLatest is findMark, but also looks for the last save's witness. It asks etcd only if that is missing.
 func (l *Ledger) findLatest(ctx context.Context, endpoint blob.View) error {
+	n := &l.proof.newest
 	for {
-		mark, w := l.proof.newest.sought()
-		hasWitness := w.count == 0 || endpoint.Has(ctx, w.Name())
-		if !hasWitness || mark > w.mark {
-			if err := l.findMark(ctx, endpoint); err != nil {
-				return err
+		mark, w := n.sought()
+		if w.count == 0 || n.lookFor(ctx, endpoint, w) {
+			if mark > w.mark {
+				if err := l.findMark(ctx, endpoint); err != nil {
+					return err
+				}
 			}
-		}
-		if hasWitness {
-			l.proof.newest.noteFound(mark)
+			n.noteFound(mark)
 			return nil
-		}
-		names, err := endpoint.Names(ctx, StoreMarkPrefix)
-		if err != nil || slices.Contains(names, w.Name()) {
-			return err
 		}
 		// It may have been deleted since this process last heard from etcd.
-		asking, cancel := context.WithTimeout(ctx, RenewInterval)
-		_, err = l.GetStoreMark(asking)
-		cancel()
-		latest, _ := Witnesses(names)
-		if err != nil && w.Before(latest) { // uploads go on without etcd
-			return nil
+		var unheard error
+		if n.seeks(w) {
+			asking, cancel := context.WithTimeout(ctx, RenewInterval)
+			_, unheard = l.GetStoreMark(asking)
+			cancel()
 		}
-		if _, still := l.proof.newest.sought(); still == w {
+		if !n.seeks(w) {
+			continue
+		}
+		names, err := endpoint.Names(ctx, StoreMarkPrefix)
+		latest, _ := Witnesses(names)
+		switch {
+		case err != nil:
+			return err
+		case slices.Contains(names, w.Name()), unheard != nil && w.Before(latest): // uploads go on without etcd
+			return l.findMark(ctx, endpoint)
+		case n.seeks(w):
 			return ErrWrongStore
 		}
 	}
+}
+
+func (n *newestObjects) seeks(w savedWitness) bool {
+	_, now := n.sought()
+	return now == w
+}
+
+// lookFor gives up a slow read once there is a later witness to look for, which lies on other disks.
+func (n *newestObjects) lookFor(ctx context.Context, endpoint blob.View, w savedWitness) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for sleep(ctx, RenewInterval/4) == nil && n.seeks(w) {
+		}
+		cancel()
+	}()
+	return endpoint.Has(ctx, w.Name())
 }
 
 // NeedlessWitnesses returns the names of those that a janitor may delete after it has put a later mark than m.

@@ -3,10 +3,8 @@ package blob
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -121,7 +119,7 @@ func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
 	if at, ok := g.passed.Load(c); ok && time.Since(at.(time.Time)) < guardRest {
 		return nil
 	}
-	err := g.isCurrent(ctx, patientView{endpointView{s, c, g.prefix}})
+	err := g.isCurrent(ctx, &sparingView{endpointView: endpointView{s, c, g.prefix}})
 	if err == nil {
 		err = g.checkAgreement(ctx, s, c)
 	}
@@ -170,29 +168,24 @@ func (v endpointView) Names(ctx context.Context, prefix string) (names []string,
 	return names, ctx.Err() // a cancelled listing just stops
 }
 
-// A patientView is for the guard, which every save of every host waits for.
-type patientView struct{ endpointView }
+// A sparingView is for the guard, which every save of every host waits for. A guard lists what it has not found by name, and a
+// listing costs a store far more than a read. So only the store's word that an object is missing may lead to one.
+type sparingView struct {
+	endpointView
+	// failure is that of the last read, unless the store has answered it.
+	failure error
+}
 
-// Has also asks the bucket's index if the object's own disk is slow.
-func (v patientView) Has(ctx context.Context, name string) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var listed atomic.Bool
-	defer time.AfterFunc(leastLate, func() {
-		if v.store.reads.throttle.current() != nil {
-			return
-		}
-		if names, _ := v.Names(ctx, name); slices.Contains(names, name) {
-			listed.Store(true)
-			cancel()
-		}
-	}).Stop()
-	// A read that the store refuses takes its turn again. Giving up would cost a listing, or the whole write once more.
+// Has tries again if the store refuses the read for its rate. Giving up would cost the whole write once more.
+func (v *sparingView) Has(ctx context.Context, name string) bool {
 	for throttle := &v.store.reads.throttle; ; {
 		began := time.Now()
 		_, isObjects, err := v.store.read(ctx, v.client, v.prefix+name, 0, 1)
 		if !isThrottled(err) {
-			return err == nil && isObjects || listed.Load()
+			if v.failure = err; isFinal(err) {
+				v.failure = nil
+			}
+			return err == nil && isObjects
 		}
 		holdRename(ctx, true)
 		throttle.note(began, err)
@@ -200,4 +193,11 @@ func (v patientView) Has(ctx context.Context, name string) bool {
 			queue.await(ctx, true)
 		}
 	}
+}
+
+func (v *sparingView) Names(ctx context.Context, prefix string) ([]string, error) {
+	if v.failure != nil {
+		return nil, v.failure
+	}
+	return v.endpointView.Names(ctx, prefix)
 }

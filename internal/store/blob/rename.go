@@ -17,9 +17,10 @@ const (
 	recentWrites = 16
 	leastLate    = 200 * time.Millisecond
 	lateUnit     = 4 << 20
-	// A new name costs one, and one more for each sizeUnit. Each stored write earns hedgeIncome, up to blindRenames.
-	// Each that is overtaken earns twice its cost, up to mostRenames.
-	blindRenames, mostRenames = 8, 48
+	// A new name costs one, and one more for each sizeUnit. Each stored write pays hedgeIncome of the debt, and each that is
+	// overtaken earns twice its cost, up to mostCredit. The later a write is, the more debt it may make. Otherwise the many
+	// that are a little late on a busy host would leave nothing for the few that are stuck.
+	firstDebt, mostDebt, mostCredit = 3, 9, 40
 )
 
 // Renames decides which writes are made again under a new name. It has one budget for all that go through it, and they should be
@@ -121,7 +122,7 @@ func (r *Renames) end(w *renamable, stored bool) {
 
 func (r *Renames) noteOvertakenLocked(w *renamable) {
 	if !w.overtaken && w.beaten > 0 && !w.held.Load() && w.progress.Silence() >= max(lateFactor*w.beaten, r.lateLocked(w)) {
-		w.overtaken, r.spent = true, max(r.spent-2*w.cost(), blindRenames-mostRenames)
+		w.overtaken, r.spent = true, max(r.spent-2*w.cost(), -mostCredit)
 	}
 }
 
@@ -138,7 +139,8 @@ func (r *Renames) judge(w *renamable) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteOvertakenLocked(w)
-	if w.renamed.Load() || w.held.Load() || w.progress.Silence() < r.lateLocked(w) || r.spent+w.cost() > blindRenames {
+	lateness := float64(w.progress.Silence()) / float64(r.lateLocked(w))
+	if w.renamed.Load() || w.held.Load() || lateness < 1 || r.spent+w.cost() > min(firstDebt*lateness, mostDebt) {
 		return false
 	}
 	r.spent += w.cost()

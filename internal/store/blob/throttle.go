@@ -16,10 +16,12 @@ const (
 	// These are in tries a second. Above mostRate the throttle is lifted.
 	leastRate, firstRate, mostRate = 10, 200, 2000
 	// All hosts together go as low as leastOfAll, which is under any cloud's limit, and begin at no more than firstOfAll.
-	leastOfAll, firstOfAll = 300, 4000
+	leastOfAll, firstOfAll = 600, 4000
 	rateCut                = 0.7
 	// The nth round trip in a row without a refusal raises the rate by n times this, so that it is soon back after an outage.
 	rateGrowth = 0.01
+	// Each also adds a step. That is most to the slowest hosts, which would otherwise stay slow, and finish last.
+	rateStep, stepOfAll = 0.2, 45
 	// throttleIdle is how long a throttle stays without being used.
 	throttleIdle = 5 * time.Second
 )
@@ -96,7 +98,7 @@ func (t *throttle) note(began time.Time, err error) {
 		t.rate, t.streak, t.cutAt = max(t.rate*rateCut, t.shareLocked(leastRate, leastOfAll)), 0, time.Now()
 	case (err == nil || isFinal(err)) && began.After(t.raisedAt):
 		t.streak, t.raisedAt = t.streak+1, time.Now()
-		t.rate *= 1 + rateGrowth*float64(t.streak)
+		t.rate += t.rate*rateGrowth*float64(t.streak) + t.shareLocked(rateStep, stepOfAll)
 	}
 }
 
