@@ -211,7 +211,7 @@ func (h *Host) startLocked(ctx, life context.Context, b *box, beforeRunning func
 	if err := take(ctx, h.working); err != nil {
 		return err
 	}
-	defer func() { <-h.working }()
+	defer h.stuck.watch(h.chunks, func() { <-h.working }, b.record)()
 	if err := h.mayUseRecords(ctx); err != nil {
 		return err
 	}

@@ -115,9 +115,10 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	}
 
 	// A batch takes no turn until its packs are here, or those that wait for one slow disk would soon have all the turns.
+	records := claimable(req)
 	if h.unfit(req.Elsewhere) == nil {
 		reachable, done := h.whileFit(true)
-		loadBatch(ctx, reachable, h.chunks, claimable(req))
+		loadBatch(ctx, reachable, h.chunks, records)
 		done()
 	}
 
@@ -134,8 +135,9 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	if err := h.resuming.Acquire(ctx, n); err != nil {
 		return nil, err
 	}
+	started := h.stuck.watch(h.chunks, func() { h.resuming.Release(n) }, records...)
 	res, err := h.resume(ctx, req, admitted)
-	h.resuming.Release(n)
+	started()
 	if err != nil {
 		return nil, err
 	}
