@@ -90,6 +90,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Riding out etcd](riding-out-etcd.md); [files after a crash](salvage-after-a-crash.md); [a pause with a deadline](pause-with-a-deadline.md); [a gateway that hangs](hung-gateway.md)
 - [Periodic saves](periodic-saves.md)
 - [A silent storage node](silent-storage-node.md)
+- [A slow storage node](slow-storage-node.md)
 
 **Speed and scale**
 - [The gates on time, one by one](latency.md)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/cache"
 )
 
@@ -12,7 +13,7 @@ import (
 // So such a start gives its turn up, and goes on without one. See journal/slow-storage-node.md.
 const (
 	// stuckAfter is how long a read of one of its packs must have taken.
-	stuckAfter = ledger.RenewInterval
+	stuckAfter = stall.Tolerated
 	// stuckShare is how many may be stuck for each turn. If the whole store is away, all are.
 	stuckShare = 16
 )

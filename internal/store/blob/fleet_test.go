@@ -100,3 +100,35 @@ func TestAPreemptionKeepsToACloudsLimits(t *testing.T) {
 		}
 	}
 }
+
+// slowNames is a store that never answers for the names that slow picks, and lacks all others.
+type slowNames struct {
+	Store
+	slow func(name string) bool
+}
+
+func (s slowNames) Get(ctx context.Context, name string, _, _ int64) ([]byte, error) {
+	if s.slow(name) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return nil, ErrNotFound
+}
+
+// SLOW-1. Every host probes for the same object, and all would otherwise find the store away at once.
+func TestOneSlowNameIsNoOutage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var asked atomic.Int64
+		if _, err := ProbeFor(t.Context(), slowNames{slow: func(name string) bool { return name == "claim" }}, "claim"); err != nil {
+			t.Errorf("a slow claim: %v", err)
+		}
+		if err := Probe(t.Context(), slowNames{slow: func(string) bool { return asked.Add(1) < probeNames }}); err != nil {
+			t.Errorf("all names slow but the last: %v", err)
+		}
+		away := slowNames{slow: func(string) bool { return true }}
+		began := time.Now()
+		if _, err := ProbeFor(t.Context(), away, "claim"); err == nil || Probe(t.Context(), away) == nil || time.Since(began) > 2*ProbeTimeout {
+			t.Errorf("an outage has given %v, and both probes have taken %v", err, time.Since(began))
+		}
+	})
+}
