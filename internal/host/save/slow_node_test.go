@@ -75,9 +75,14 @@ func (s storedChunks) Get(ctx context.Context, ref pack.Ref) ([]byte, error) {
 }
 
 // memoryScratch is filled before it is read.
-type memoryScratch struct{ chunks [][]byte }
+type memoryScratch struct {
+	mu     sync.Mutex
+	chunks [][]byte
+}
 
 func (s *memoryScratch) Add(_ context.Context, _ chunk.Hash, data []byte) (pack.Location, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.chunks = append(s.chunks, bytes.Clone(data))
 	return pack.Location{Pack: pack.ID{Seq: 1 << 31}, Offset: uint32(len(s.chunks) - 1), Length: uint32(len(data))}, nil
 }
