@@ -115,6 +115,10 @@ func pauseOn(t *testing.T, store *storageNodes, groups, siblings, own int) (took
 		all.Go(func() {
 			time.Sleep(time.Duration(g) * time.Second)
 			up, err := p.Begin(ctx, Options{Movable: true})
+			if err != nil {
+				t.Error(err)
+				return
+			}
 			defer up.Close()
 			for i := g * siblings; i < (g+1)*siblings && err == nil; i++ {
 				saves[i] = new(Saved)
