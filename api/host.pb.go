@@ -517,6 +517,8 @@ type HostBatch struct {
 	Copies []*RecordCopy `protobuf:"bytes,170,rep,name=copies,proto3" json:"copies,omitempty"`
 	// For Destroy: they have no tombstones. Any that another call is using is left alone, and is MOVED.
 	IfIdle bool `protobuf:"varint,171,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	// For Destroy, from level 4: those that have their `generations` are ended and recorded as lost, and no record is deleted.
+	GivesUp bool `protobuf:"varint,230,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
 	// For Pause and Resume: those that the call names. A sandbox that no longer has them is NOT_FOUND.
 	Labels map[string]string `protobuf:"bytes,172,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For Resume: as in BatchRequest.
@@ -671,6 +673,13 @@ func (x *HostBatch) GetCopies() []*RecordCopy {
 func (x *HostBatch) GetIfIdle() bool {
 	if x != nil {
 		return x.IfIdle
+	}
+	return false
+}
+
+func (x *HostBatch) GetGivesUp() bool {
+	if x != nil {
+		return x.GivesUp
 	}
 	return false
 }
@@ -988,7 +997,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc6\b\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xe2\b\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -1006,7 +1015,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
 	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x120\n" +
 	"\x06copies\x18\xaa\x01 \x03(\v2\x17.forkyard.v1.RecordCopyR\x06copies\x12\x18\n" +
-	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12;\n" +
+	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12\x1a\n" +
+	"\bgives_up\x18\xe6\x01 \x01(\bR\agivesUp\x12;\n" +
 	"\x06labels\x18\xac\x01 \x03(\v2\".forkyard.v1.HostBatch.LabelsEntryR\x06labels\x12J\n" +
 	"\vgenerations\x18\xad\x01 \x03(\v2'.forkyard.v1.HostBatch.GenerationsEntryR\vgenerations\x12A\n" +
 	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x1aK\n" +

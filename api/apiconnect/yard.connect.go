@@ -50,6 +50,8 @@ const (
 	YardForkProcedure = "/forkyard.v1.Yard/Fork"
 	// YardAbandonForkProcedure is the fully-qualified name of the Yard's AbandonFork RPC.
 	YardAbandonForkProcedure = "/forkyard.v1.Yard/AbandonFork"
+	// YardWatchSilenceProcedure is the fully-qualified name of the Yard's WatchSilence RPC.
+	YardWatchSilenceProcedure = "/forkyard.v1.Yard/WatchSilence"
 	// YardGetSandboxProcedure is the fully-qualified name of the Yard's GetSandbox RPC.
 	YardGetSandboxProcedure = "/forkyard.v1.Yard/GetSandbox"
 	// YardListSandboxesProcedure is the fully-qualified name of the Yard's ListSandboxes RPC.
@@ -158,6 +160,9 @@ type YardClient interface {
 	// AbandonFork is for a caller that gives up on a Fork with a try undecided. It destroys
 	// the children, if there are any, and keeps a try that is still on its way from making them.
 	AbandonFork(context.Context, *api.AbandonForkRequest) (*api.Empty, error)
+	// WatchSilence tells, at once and at each change, which sandboxes are on hosts that have been silent for about two seconds.
+	// That is only a notice: the host may come back, and calls to them stay open.
+	WatchSilence(context.Context, *api.Empty) (*connect.ServerStreamForClient[api.Silence], error)
 	GetSandbox(context.Context, *api.GetRequest) (*api.Sandbox, error)
 	ListSandboxes(context.Context, *api.ListRequest) (*api.ListSandboxesResponse, error)
 	Update(context.Context, *api.UpdateRequest) (*api.Sandbox, error)
@@ -243,6 +248,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+YardAbandonForkProcedure,
 			connect.WithSchema(yardMethods.ByName("AbandonFork")),
+			connect.WithClientOptions(opts...),
+		),
+		watchSilence: connect.NewClient[api.Empty, api.Silence](
+			httpClient,
+			baseURL+YardWatchSilenceProcedure,
+			connect.WithSchema(yardMethods.ByName("WatchSilence")),
 			connect.WithClientOptions(opts...),
 		),
 		getSandbox: connect.NewClient[api.GetRequest, api.Sandbox](
@@ -450,6 +461,7 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 type yardClient struct {
 	fork            *connect.Client[api.ForkRequest, api.ForkResponse]
 	abandonFork     *connect.Client[api.AbandonForkRequest, api.Empty]
+	watchSilence    *connect.Client[api.Empty, api.Silence]
 	getSandbox      *connect.Client[api.GetRequest, api.Sandbox]
 	listSandboxes   *connect.Client[api.ListRequest, api.ListSandboxesResponse]
 	update          *connect.Client[api.UpdateRequest, api.Sandbox]
@@ -501,6 +513,11 @@ func (c *yardClient) AbandonFork(ctx context.Context, req *api.AbandonForkReques
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// WatchSilence calls forkyard.v1.Yard.WatchSilence.
+func (c *yardClient) WatchSilence(ctx context.Context, req *api.Empty) (*connect.ServerStreamForClient[api.Silence], error) {
+	return c.watchSilence.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetSandbox calls forkyard.v1.Yard.GetSandbox.
@@ -776,6 +793,9 @@ type YardHandler interface {
 	// AbandonFork is for a caller that gives up on a Fork with a try undecided. It destroys
 	// the children, if there are any, and keeps a try that is still on its way from making them.
 	AbandonFork(context.Context, *api.AbandonForkRequest) (*api.Empty, error)
+	// WatchSilence tells, at once and at each change, which sandboxes are on hosts that have been silent for about two seconds.
+	// That is only a notice: the host may come back, and calls to them stay open.
+	WatchSilence(context.Context, *api.Empty, *connect.ServerStream[api.Silence]) error
 	GetSandbox(context.Context, *api.GetRequest) (*api.Sandbox, error)
 	ListSandboxes(context.Context, *api.ListRequest) (*api.ListSandboxesResponse, error)
 	Update(context.Context, *api.UpdateRequest) (*api.Sandbox, error)
@@ -857,6 +877,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		YardAbandonForkProcedure,
 		svc.AbandonFork,
 		connect.WithSchema(yardMethods.ByName("AbandonFork")),
+		connect.WithHandlerOptions(opts...),
+	)
+	yardWatchSilenceHandler := connect.NewServerStreamHandlerSimple(
+		YardWatchSilenceProcedure,
+		svc.WatchSilence,
+		connect.WithSchema(yardMethods.ByName("WatchSilence")),
 		connect.WithHandlerOptions(opts...),
 	)
 	yardGetSandboxHandler := connect.NewUnaryHandlerSimple(
@@ -1063,6 +1089,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardForkHandler.ServeHTTP(w, r)
 		case YardAbandonForkProcedure:
 			yardAbandonForkHandler.ServeHTTP(w, r)
+		case YardWatchSilenceProcedure:
+			yardWatchSilenceHandler.ServeHTTP(w, r)
 		case YardGetSandboxProcedure:
 			yardGetSandboxHandler.ServeHTTP(w, r)
 		case YardListSandboxesProcedure:
@@ -1144,6 +1172,10 @@ func (UnimplementedYardHandler) Fork(context.Context, *api.ForkRequest) (*api.Fo
 
 func (UnimplementedYardHandler) AbandonFork(context.Context, *api.AbandonForkRequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.AbandonFork is not implemented"))
+}
+
+func (UnimplementedYardHandler) WatchSilence(context.Context, *api.Empty, *connect.ServerStream[api.Silence]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.WatchSilence is not implemented"))
 }
 
 func (UnimplementedYardHandler) GetSandbox(context.Context, *api.GetRequest) (*api.Sandbox, error) {

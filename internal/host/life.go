@@ -355,6 +355,9 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 			if err := h.ledger.CheckRewrite(b.record); err != nil {
 				return err
 			}
+			if in.Sandbox != nil {
+				in.Sandbox.Commands().SkipNumber()
+			}
 			if err := in.SetNetwork(ctx, req.Network.Common(b.record.Spec.GetNetwork())); err != nil {
 				return err
 			}

@@ -48,15 +48,18 @@ type Table struct {
 	list    []*command
 	keys    []uint64
 	// The first oldKeys of them were there at agedAt.
-	oldKeys    int
-	agedAt     int64
-	claimed    map[uint64]bool // keys of calls in progress
-	lastStream uint64
-	log        commandLog
-	marks      []*Mark // none of them ever changes
-	run        *Run    // nil when parked
-	forks      forkCounts
-	debt       debt
+	oldKeys int
+	agedAt  int64
+	claimed map[uint64]bool // keys of calls in progress
+	// calls is the last number given. The former ones are from the saved table (numbers.go).
+	calls, formerCalls uint64
+	formerOwner        string
+	lastStream         uint64
+	log                commandLog
+	marks              []*Mark // none of them ever changes
+	run                *Run    // nil when parked
+	forks              forkCounts
+	debt               debt
 	// earlier has the sandbox's losses that Stalls does not count, and reported those of all its losses that callers have been told.
 	earlier, reported losses
 	// suspicions has the reason of each Suspect that has not been withdrawn.
@@ -169,6 +172,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.earlier = saved.GetUnreported().losses()
+	t.restoreCount(saved)
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
@@ -258,7 +262,12 @@ func (t *Table) Once(ctx context.Context, key string, f func(*Run) error) error 
 // once runs f, unless it has succeeded under this key before. An empty key is always new.
 func (t *Table) once(ctx context.Context, key string, f func() error) (err error) {
 	if key == "" {
-		return f()
+		if err = f(); err == nil {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.numberLocked(ctx)
+		}
+		return err
 	}
 	hash := hashKey(key)
 	t.mu.Lock()
@@ -279,6 +288,7 @@ func (t *Table) once(ctx context.Context, key string, f func() error) (err error
 	if err == nil {
 		t.ageKeysLocked()
 		t.keys = append(t.keys, hash)
+		t.numberLocked(ctx)
 	}
 	t.notifyLocked()
 	return err

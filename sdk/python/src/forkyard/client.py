@@ -441,6 +441,8 @@ class AsyncClient(Uncopied):
                             failures.pop(id, None)
                             if method == "Resume" and (handle := self._sandboxes.get(id)):
                                 (handle._offer if labels else handle._accept)(outcome)
+                            if method == "Destroy":
+                                self._transport.silences().forget(id)
                             if method == "Pause" and (handle := self._sandboxes.get(id)):
                                 handle._paused_in = done[id].generation
                         total = max(total, int(page.get("total", 0)))
