@@ -49,11 +49,13 @@ type Client struct {
 	warn         warner
 	interceptors []connect.Interceptor
 
-	feeds feeds
+	feeds       feeds
+	silentHosts silentHosts
 
 	acceptsInterrupted bool
 	uncheckedKeys      bool
 	plainHTTP          bool
+	withoutRecovery    bool
 	// abandoning counts the forks that are being undone or destroyed in the background.
 	abandoning atomic.Int32
 }

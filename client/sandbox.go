@@ -27,14 +27,21 @@ type Sandbox struct {
 	host     string
 	// These are as in api.Target.
 	impatient, passive atomic.Bool
+	// history is nil with WithoutRecovery.
+	history  *history
+	recovery recovery
 }
 
 // Sandbox returns a handle, with no call.
-func (c *Client) Sandbox(id string) *Sandbox { return &Sandbox{ID: id, client: c} }
+func (c *Client) Sandbox(id string) *Sandbox { return c.SandboxAt(id, 0) }
 
 // SandboxAt returns a handle that has seen the given generation already.
 func (c *Client) SandboxAt(id string, generation uint64) *Sandbox {
-	return &Sandbox{ID: id, client: c, generation: generation}
+	s := &Sandbox{ID: id, client: c, generation: generation}
+	if !c.withoutRecovery {
+		s.history = new(history)
+	}
+	return s
 }
 
 // Generation returns the generation that calls carry, or zero before the first answer.
@@ -141,6 +148,18 @@ func guestCall[Req, Res any, P interface {
 	return res, err
 }
 
+// changeCall is guestCall for a call that changes the sandbox. It takes req for its own.
+func changeCall[Req any](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*api.GuestResponse, error), req *Req) (*api.GuestResponse, error) {
+	asked := any(req).(change)
+	ctx, call := s.history.begin(ctx, asked, asked.GetTarget(), func(ctx context.Context, heir *Sandbox, req change) error {
+		_, err := changeCall(ctx, heir, method, any(req).(*Req))
+		return err
+	})
+	res, err := guestCall(ctx, s, method, req)
+	s.history.noteAnswer(call, res.GetGeneration(), res.GetNumber())
+	return res, s.history.end(call, nil, err)
+}
+
 // Get reads the sandbox's record and what it now uses.
 func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
 	return guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
@@ -151,10 +170,14 @@ func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
 func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, error) {
 	o, target := only(options), s.Target()
 	target.Key = cmp.Or(o.Key, target.Key)
+	saved := s.history.saving()
 	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
 		&api.TakeSnapshotRequest{Target: target, Labels: o.Labels, Ttl: duration(o.TTL)})
 	if s.noteLoss(err); err != nil {
 		return nil, err
+	}
+	if o.Key == "" { // a key may have found an earlier one
+		saved()
 	}
 	return &Snapshot{ID: info.Id, Info: info, client: s.client}, nil
 }
