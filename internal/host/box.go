@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -241,7 +242,7 @@ func startOptions(record *ledger.Sandbox) sandbox.Options {
 func (h *Host) installLocked(b *box, started Life) {
 	in := &instance{Life: started, began: new(*b.record)}
 	in.Sandbox, _ = started.(*sandbox.Sandbox) // a paper one has no inside
-	h.governor.Add(b.id, in.Sandbox)
+	h.governor.Add(b.id, cmp.Or(b.record.Parent, b.record.Spec.GetImage()), in.Sandbox)
 	h.list(in)
 	b.live.Store(in)
 	if period := b.record.Spec.GetSaveEvery().AsDuration(); period > 0 && in.Sandbox != nil {

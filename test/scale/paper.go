@@ -160,7 +160,7 @@ func (paperGovernor) Reserve(context.Context, policy.Request, time.Duration) (st
 }
 func (paperGovernor) Load() governor.Load { return governor.Load{MemoryLimit: 1 << 36, Busy: 1} }
 
-func (paperGovernor) Add(string, *sandbox.Sandbox)                         {}
+func (paperGovernor) Add(string, string, *sandbox.Sandbox)                 {}
 func (paperGovernor) AwaitRelease(context.Context, *sandbox.Sandbox) error { return nil }
 func (paperGovernor) DiskIsShort(uint64) bool                              { return false }
 func (paperGovernor) Displacements() <-chan governor.Displacement          { return nil }

@@ -120,6 +120,8 @@ func (g *Governor) explainLocked(why policy.Reason) string {
 		return fmt.Sprintf("the host has %d sandboxes, and descriptors for %d", len(g.members), last.MaxSandboxes)
 	case policy.OffloadsBehind:
 		return "its programs write to memory faster than it can offload that"
+	case policy.Growth:
+		return "memory is short: the commands that are running may need what is free"
 	case policy.CoresBusy:
 		return fmt.Sprintf("the host is busy, and other commands have its %d cores", last.Cores)
 	case policy.StartsBusy:
@@ -148,7 +150,7 @@ func (g *Governor) WhyWaiting(s *sandbox.Sandbox) string {
 // AdmitCommand waits for a command's turn. bounded says that it has a max_lost. Call done when the command has ended.
 func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, bounded bool) (done func(), err error) {
 	m := g.member(s)
-	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Bounded: bounded}
+	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Family: m.family, Bounded: bounded}
 	if m.commanded.Swap(true) {
 		request.Gap = max(time.Since(s.IdleSince()), 1)
 	} else if !m.waitingSince.IsZero() {

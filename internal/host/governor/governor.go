@@ -140,12 +140,12 @@ func (g *Governor) Start(ctx context.Context, runtime *sandbox.Runtime) {
 // Displacements must be read for as long as the Governor runs.
 func (g *Governor) Displacements() <-chan Displacement { return g.displacements }
 
-// Add has a sandbox that has just started governed, under a name for logs and Displacements.
-func (g *Governor) Add(name string, s *sandbox.Sandbox) {
+// Add has a sandbox that has just started governed, under a name for logs and Displacements. family is as in policy.Request.
+func (g *Governor) Add(name, family string, s *sandbox.Sandbox) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lastID++
-	g.members[s] = &member{Sandbox: s, id: g.lastID, name: name, waitingSince: g.displaced[name].waitingSince}
+	g.members[s] = &member{Sandbox: s, id: g.lastID, name: name, family: family, waitingSince: g.displaced[name].waitingSince}
 	g.ordered = nil
 	delete(g.displaced, name)
 }

@@ -39,8 +39,8 @@ const (
 // A member is a sandbox that is governed.
 type member struct {
 	*sandbox.Sandbox
-	id   policy.ID
-	name string
+	id           policy.ID
+	name, family string
 	// waitingSince is as displaced has it, for its first command.
 	waitingSince time.Time
 	// waited is how long the resume that brought it here had waited, in nanoseconds. That counts for its first command too.

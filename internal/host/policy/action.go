@@ -87,6 +87,7 @@ const (
 	UsedMemory   Reason = "used_memory"
 	WorkingSet   Reason = "working_set"
 	PinnedMemory Reason = "pinned_memory"
+	Growth       Reason = "growth"
 	MemoryStall  Reason = "memory_stall"
 	FrozenHost   Reason = "frozen"
 	Compaction   Reason = "compaction"

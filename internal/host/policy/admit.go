@@ -33,6 +33,8 @@ type Request struct {
 	Kind Kind
 	// Sandbox is for a Command or a Wake.
 	Sandbox ID
+	// Family names the snapshot or the image that a Command's sandbox came from.
+	Family string
 	// Gap is how long a Command's sandbox has been idle, or zero if this is its first.
 	Gap time.Duration
 	// Bounded says that a Command has a bound on the time that it may lose.
@@ -120,6 +122,7 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 	case Command:
 		r.since -= min(p.historyOf(r.Sandbox).spent, p.settings.MaxHeadStart)
 		p.noteGap(r.Gap)
+		p.joinFamily(now, r)
 	case Resume, Branch, Group:
 		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, disk: max(r.Files, r.OpenFiles), sandboxes: r.Count}
 	}
@@ -141,6 +144,7 @@ func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
 		h.spent += now - r.askedAt
 		h.commands = max(h.commands-1, 0)
 		h.turn.active = h.turn.active && h.commands > 0
+		p.endGrowth(now, h)
 		p.freeSlot(now, r)
 		delete(q.granted, ticket)
 	case !r.finished:
@@ -197,6 +201,7 @@ func (p *Policy) settle() {
 		}
 		q.pledged.add(left)
 	}
+	p.settleGrowth()
 	p.settleTurns()
 	p.settleSlots()
 }
@@ -220,6 +225,8 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 			why = CoresBusy
 		case r.Kind == Command && p.waitsForOffloads(now, r):
 			why = OffloadsBehind
+		case r.Kind == Command && p.waitsForGrowth(now, r):
+			why = Growth
 		case r.Kind == Command || r.Kind == Wake:
 			why = p.judgeTurn(now, r, turns)
 			turns = cmp.Or(turns, why)
@@ -256,6 +263,7 @@ func (p *Policy) admit(now time.Duration, r *request) {
 	if r.Kind == Command {
 		p.takeSlot(r)
 		p.historyOf(r.Sandbox).commands++
+		p.beginGrowth(now, p.historyOf(r.Sandbox))
 	}
 	if r.Kind == Command || r.Kind == Wake {
 		p.beginTurn(now, r)

@@ -180,6 +180,7 @@ func (p *Policy) workers() int { return max(2, p.sample.Cores/2) }
 // park frees pinned memory, and parks what is worth parking for other reasons.
 func (st *step) park() {
 	wanted, forTurns, waitingSince := st.wanted()
+	wanted += st.wantedForGrowth()
 	st.urgent = st.overfull() || st.pinned()+wanted > st.ofCapacity(High)
 	if st.pinned()+wanted > st.ofCapacity(Low) {
 		st.parkIdle(st.pinned() + wanted + st.hysteresis() - st.ofCapacity(Low))

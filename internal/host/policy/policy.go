@@ -41,6 +41,7 @@ type Policy struct {
 	settings Settings
 	sample   Sample
 	memory   memoryState
+	growth   growthState
 	names    namesState
 	disk     diskState
 	queue    queue
@@ -58,6 +59,7 @@ type history struct {
 	heldAt   time.Duration
 	cpu      cpuHistory
 	slots    slotHistory
+	growth   growthHistory
 	// private is as last sampled, and evictedBytes what that was when it was last parked for memory.
 	private, evictedBytes uint64
 	turn                  turn
@@ -89,6 +91,7 @@ func New(settings Settings) *Policy {
 	return &Policy{
 		settings: settings,
 		history:  map[ID]*history{},
+		growth:   growthState{families: map[string]*family{}},
 		queue:    queue{granted: map[Ticket]*request{}, longIdle: settings.FirstLongIdle},
 	}
 }
@@ -169,6 +172,7 @@ func (p *Policy) Step(sample Sample) Plan {
 		Growth:       p.roomIsShort(),
 		ActiveWithin: p.activeWithin(),
 	}
+	p.growth.watched = step.plan.Watch.Memory
 	return step.plan
 }
 

@@ -39,6 +39,11 @@ type Settings struct {
 	TurnRate          uint64
 	// A turn is made longer by the time for which its sandbox is hindered, up to MaxOvertime.
 	MaxOvertime time.Duration
+	// A command of a family that has had none is expected to add FirstGrowth to private memory, but LeastGrowers of those may always
+	// run. Less than LeastGrowth counts as nothing. One that has not grown for GrowthPause is taken to be done with that.
+	FirstGrowth, LeastGrowth uint64
+	LeastGrowers             int
+	GrowthPause              time.Duration
 	// EndAfter is how long sandboxes that cannot be captured may keep the host frozen.
 	EndAfter time.Duration
 	// Interval is the time between two rounds of the host's cheap actions, and between two commands on a host that is
@@ -113,6 +118,11 @@ func Defaults() Settings {
 		EndAfter:     25 * time.Second,
 		TurnRate:     64 << 20,
 		Interval:     250 * time.Millisecond,
+
+		FirstGrowth:  192 << 20,
+		LeastGrowth:  32 << 20,
+		LeastGrowers: 6,
+		GrowthPause:  time.Second,
 
 		SettleTime:       100 * time.Millisecond,
 		RetryAfter:       2 * time.Second,
