@@ -5276,8 +5276,11 @@ type ExecRequest struct {
 	// A bound on Stalled.since_start_us. A command that loses more is INTERRUPTED, whatever its exit code. While it runs, its sandbox has a
 	// higher CPU weight. The bound is the larger of max_lost_us and max_lost_share (0 to 1) of the command's time (Timing.run_us).
 	// There is none if both are unset. A host that has taken the bound sets Stalled.max_lost_us, in Started and in Exit.
-	MaxLostUs     *int64   `protobuf:"varint,200,opt,name=max_lost_us,json=maxLostUs,proto3,oneof" json:"max_lost_us,omitempty"`
-	MaxLostShare  *float64 `protobuf:"fixed64,201,opt,name=max_lost_share,json=maxLostShare,proto3,oneof" json:"max_lost_share,omitempty"`
+	MaxLostUs    *int64   `protobuf:"varint,200,opt,name=max_lost_us,json=maxLostUs,proto3,oneof" json:"max_lost_us,omitempty"`
+	MaxLostShare *float64 `protobuf:"fixed64,201,opt,name=max_lost_share,json=maxLostShare,proto3,oneof" json:"max_lost_share,omitempty"`
+	// It repeats a command that was lost. Such commands queue for a quarter of a host's cores while others are running.
+	// Off, as a caller is waiting for most commands. The SDKs turn it on in a replay. See journal/recover.md.
+	Replayed      bool `protobuf:"varint,230,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5499,6 +5502,13 @@ func (x *ExecRequest) GetMaxLostShare() float64 {
 		return *x.MaxLostShare
 	}
 	return 0
+}
+
+func (x *ExecRequest) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
 }
 
 // Keep cuts the middle out of each output, and puts a line in its place that says how much. The tail is sent when the command ends.
@@ -8532,7 +8542,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"handled_us\x18\xc8\x01 \x01(\x03H\x00R\thandledUs\x88\x01\x01\x12/\n" +
 	"\astalled\x18\xc9\x01 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x17\n" +
 	"\x06number\x18\xe6\x01 \x01(\x04R\x06numberB\r\n" +
-	"\v_handled_us\"\xc9\b\n" +
+	"\v_handled_us\"\xe6\b\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -8566,7 +8576,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x12#\n" +
 	"\rhas_its_stdin\x18\xaa\x01 \x01(\bR\vhasItsStdin\x12$\n" +
 	"\vmax_lost_us\x18\xc8\x01 \x01(\x03H\x00R\tmaxLostUs\x88\x01\x01\x12*\n" +
-	"\x0emax_lost_share\x18\xc9\x01 \x01(\x01H\x01R\fmaxLostShare\x88\x01\x01\x1a6\n" +
+	"\x0emax_lost_share\x18\xc9\x01 \x01(\x01H\x01R\fmaxLostShare\x88\x01\x01\x12\x1b\n" +
+	"\breplayed\x18\xe6\x01 \x01(\bR\breplayed\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +

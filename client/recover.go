@@ -204,7 +204,7 @@ func (s *Sandbox) resend(ctx context.Context, call *pastCall) error {
 // start returns once the command has started, or has failed to.
 func (c *replayed) start(ctx context.Context, heir *Sandbox, req *api.ExecRequest, key string) error {
 	req = proto.CloneOf(req)
-	req.Snapshot = false
+	req.Snapshot, req.Replayed = false, true
 	started, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)

@@ -95,7 +95,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			}
 			var done func()
 			err := in.Commands().AwaitWith(ctx, &req.Stdin, func() (err error) {
-				done, err = g.governor.AdmitCommand(ctx, in.Sandbox, req.HasBound())
+				done, err = g.governor.AdmitCommand(ctx, in.Sandbox, req)
 				return err
 			})
 			if done != nil {

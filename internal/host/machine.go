@@ -139,7 +139,7 @@ func (in *instance) Commands() Commands {
 // Governor is what a host uses of a *governor.Governor.
 type Governor interface {
 	Add(name, family string, s *sandbox.Sandbox)
-	AdmitCommand(ctx context.Context, s *sandbox.Sandbox, bounded bool) (done func(), err error)
+	AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *api.ExecRequest) (done func(), err error)
 	AdmitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error)
 	AwaitRelease(context.Context, *sandbox.Sandbox) error
 	DiskIsShort(bytes uint64) bool

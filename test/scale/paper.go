@@ -151,7 +151,7 @@ func (*paperSandbox) WakeBytes() uint64              { return 0 }
 
 type paperGovernor struct{}
 
-func (paperGovernor) AdmitCommand(context.Context, *sandbox.Sandbox, bool) (func(), error) {
+func (paperGovernor) AdmitCommand(context.Context, *sandbox.Sandbox, *api.ExecRequest) (func(), error) {
 	return func() {}, nil
 }
 func (paperGovernor) AdmitPause(context.Context, uint64, bool) (func(), error) { return func() {}, nil }

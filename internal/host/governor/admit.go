@@ -122,6 +122,8 @@ func (g *Governor) explainLocked(why policy.Reason) string {
 		return "its programs write to memory faster than it can offload that"
 	case policy.Growth:
 		return "memory is short: the commands that are running may need what is free"
+	case policy.Replays:
+		return "other replays have their share of the host's cores"
 	case policy.CoresBusy:
 		return fmt.Sprintf("the host is busy, and other commands have its %d cores", last.Cores)
 	case policy.StartsBusy:
@@ -147,10 +149,10 @@ func (g *Governor) WhyWaiting(s *sandbox.Sandbox) string {
 	return ""
 }
 
-// AdmitCommand waits for a command's turn. bounded says that it has a max_lost. Call done when the command has ended.
-func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, bounded bool) (done func(), err error) {
+// AdmitCommand waits for a command's turn. Call done when the command has ended.
+func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *api.ExecRequest) (done func(), err error) {
 	m := g.member(s)
-	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Family: m.family, Bounded: bounded}
+	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Family: m.family, Bounded: req.HasBound(), Replayed: req.Replayed}
 	if m.commanded.Swap(true) {
 		request.Gap = max(time.Since(s.IdleSince()), 1)
 	} else if !m.waitingSince.IsZero() {

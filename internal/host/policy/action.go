@@ -104,6 +104,7 @@ const (
 	DescriptorsShort Reason = "descriptors"
 	CoresBusy        Reason = "cores"
 	StartsBusy       Reason = "starts"
+	Replays          Reason = "replays"
 	Backlog          Reason = "backlog"
 
 	LongJob  Reason = "long_job"

@@ -39,6 +39,8 @@ type Request struct {
 	Gap time.Duration
 	// Bounded says that a Command has a bound on the time that it may lose.
 	Bounded bool
+	// Replayed says that a Command repeats one that was lost.
+	Replayed bool
 	// Bytes is the private memory that a Wake's sandbox had when it was parked.
 	Bytes uint64
 	// Count is how many sandboxes the other kinds bring.
@@ -145,6 +147,7 @@ func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
 		h.commands = max(h.commands-1, 0)
 		h.turn.active = h.turn.active && h.commands > 0
 		p.endGrowth(now, h)
+		p.endReplay(r)
 		p.freeSlot(now, r)
 		delete(q.granted, ticket)
 	case !r.finished:
@@ -225,6 +228,8 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 			why = CoresBusy
 		case r.Kind == Command && p.waitsForOffloads(now, r):
 			why = OffloadsBehind
+		case r.Kind == Command && p.waitsForReplays(now, r):
+			why = Replays
 		case r.Kind == Command && p.waitsForGrowth(now, r):
 			why = Growth
 		case r.Kind == Command || r.Kind == Wake:
@@ -264,6 +269,7 @@ func (p *Policy) admit(now time.Duration, r *request) {
 		p.takeSlot(r)
 		p.historyOf(r.Sandbox).commands++
 		p.beginGrowth(now, p.historyOf(r.Sandbox))
+		p.beginReplay(now, r)
 	}
 	if r.Kind == Command || r.Kind == Wake {
 		p.beginTurn(now, r)

@@ -42,6 +42,7 @@ type Policy struct {
 	sample   Sample
 	memory   memoryState
 	growth   growthState
+	replays  replayState
 	names    namesState
 	disk     diskState
 	queue    queue

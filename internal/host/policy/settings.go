@@ -89,6 +89,8 @@ type Settings struct {
 	BoundedTime time.Duration
 	// Starting a sandbox on a busy host is taken to cost a core StartTime. A fork may overrun its caller's time by StartSlack.
 	StartTime, StartSlack time.Duration
+	// ReplayShare is the share of the cores that replayed commands may have beside others.
+	ReplayShare float64
 	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
 	// sandbox's commands have taken so far, up to MaxHeadStart.
 	MaxHeadStart time.Duration
@@ -146,6 +148,7 @@ func Defaults() Settings {
 		MinSlots:     6,
 		BoundedTime:  2 * time.Minute,
 		StartTime:    100 * time.Millisecond,
+		ReplayShare:  0.25,
 		StartSlack:   500 * time.Millisecond,
 		MaxHeadStart: 6 * time.Second,
 

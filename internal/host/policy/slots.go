@@ -70,9 +70,9 @@ func (p *Policy) slotIsFree(r *request) bool {
 // computes reports whether the sandbox's commands fill the better part of a slot.
 func (h *slotHistory) computes() bool { return math.Round(h.use.first) == 1 }
 
-// waitsForHost is false for a command that queues behind its own sandbox's, which says nothing about the host's load.
+// waitsForHost is false for a command that queues behind its own sandbox's, or is replayed, which says nothing about the host's load.
 func (p *Policy) waitsForHost(r *request) bool {
-	return r.Kind == Wake || r.Kind == Command && (r.why != CoresBusy || !p.historyOf(r.Sandbox).slots.computes())
+	return r.Kind == Wake || r.Kind == Command && !r.Replayed && (r.why != CoresBusy || !p.historyOf(r.Sandbox).slots.computes())
 }
 
 // takeSlot is for a command that has been granted.

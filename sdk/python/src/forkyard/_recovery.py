@@ -180,7 +180,7 @@ class _Replay:
         failure: ForkyardError | None = None
         try:
             if call.method == EXEC:
-                await self._start(call, request)
+                await self._start(call, request | {"replayed": True})
             elif call.method != "Guest/Input" or request.get("data") or request.get("close"):
                 await self._heir._call(call.method, 0, call.key, **request)
         except (Interrupted, SandboxLost, Unavailable):
