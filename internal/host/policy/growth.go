@@ -24,6 +24,8 @@ type growthHistory struct {
 	// pledged says that it may still grow. It began to at pledgedAt, and last showed that at busyAt.
 	pledged           bool
 	pledgedAt, busyAt time.Duration
+	// counted is its part of growthState.pledged.
+	counted uint64
 	// until is how long its memory still counts as its command's, which is measured once more after its end.
 	until    time.Duration
 	hindered time.Duration
@@ -34,8 +36,8 @@ type growthState struct {
 	// pledged is what running commands may still add, and growers how many of them may add anything.
 	pledged uint64
 	growers int
-	// lastStart is when the last of those started.
-	lastStart time.Duration
+	// grewAt is when there last was any.
+	grewAt time.Duration
 	// watched says that sandboxes' memory is being measured.
 	watched bool
 }
@@ -86,7 +88,7 @@ func (p *Policy) waitsForGrowth(now time.Duration, r *request) bool {
 		return state.growers >= p.settings.LeastGrowers
 	}
 	freeing := p.memory.evicting || p.memory.leaving > 0
-	return state.growers > 0 || now < max(state.lastStart, r.askedAt)+p.growthPatience(freeing)
+	return state.growers > 0 || now < max(state.grewAt, r.askedAt)+p.growthPatience(freeing)
 }
 
 // growthPatience is how long a command waits for room while no other is growing. Parks are tried for it meanwhile.
@@ -113,18 +115,15 @@ func (p *Policy) beginGrowth(now time.Duration, h *history) {
 		return
 	}
 	h.growth = growthHistory{family: h.growth.family, from: h.private, peak: h.private, pledged: true, pledgedAt: now, busyAt: now, hindered: h.hindered}
-	if p.countGrowth(&h.growth) {
-		p.growth.lastStart = now
-	}
+	p.countGrowth(now, &h.growth)
 }
 
-func (p *Policy) countGrowth(h *growthHistory) (counts bool) {
-	more := p.mayStillAdd(h)
-	if more > 0 {
-		p.growth.pledged += more
+func (p *Policy) countGrowth(now time.Duration, h *growthHistory) {
+	if h.counted = p.mayStillAdd(h); h.counted > 0 {
+		p.growth.pledged += h.counted
 		p.growth.growers++
+		p.growth.grewAt = now
 	}
-	return more > 0
 }
 
 // endGrowth is for a command that has ended, or whose caller has left it running.
@@ -133,10 +132,11 @@ func (p *Policy) endGrowth(now time.Duration, h *history) {
 		return
 	}
 	h.growth.until = now + p.settings.GrowthPause
+	if h.growth.counted > 0 {
+		p.growth.pledged, p.growth.growers = less(p.growth.pledged, h.growth.counted), max(p.growth.growers-1, 0)
+		h.growth.counted = 0
+	}
 	if h.growth.pledged {
-		if more := p.mayStillAdd(&h.growth); more > 0 {
-			p.growth.pledged, p.growth.growers = less(p.growth.pledged, more), max(p.growth.growers-1, 0)
-		}
 		h.growth.settle()
 	}
 }
@@ -167,7 +167,7 @@ func (p *Policy) settleGrowth() {
 	}
 	state.pledged, state.growers = 0, 0
 	for i := range p.sample.Sandboxes {
-		p.countGrowth(&p.history[p.sample.Sandboxes[i].ID].growth)
+		p.countGrowth(now, &p.history[p.sample.Sandboxes[i].ID].growth)
 	}
 	for name, f := range state.families {
 		if now-f.seen > p.settings.OverfullFor {
