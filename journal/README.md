@@ -75,6 +75,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Committing to etcd](commit-protocol.md)
 - [Fencing a host](fencing.md)
 - [A lease of 30 s](long-lease.md)
+- [Recovering a rollout in a new sandbox](recover.md)
 - [What a stale copy can still do](stale-copies.md)
 - [A failover beside a second fault](second-faults.md)
 - [Clocks that jump](clocks.md)
@@ -98,6 +99,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Cold starts: a missed gate](cold-start.md)
 - [What a start and a call cost](start-cost.md)
 - [One policy](policy.md)
+- [Growth waits between commands](growth-waits.md)
 - [Turns on a host that is short of cores](turns-short-of-cores.md)
 - [A full host](full-host.md) (its rules are replaced by [one policy](policy.md))
 - [Cold files](cold-files.md)
