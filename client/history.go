@@ -181,7 +181,8 @@ func (h *history) end(c *pastCall, seen *ending, err error) error {
 	}
 	if c != nil {
 		c.cancel()
-		if c.ended, c.answered = h.tick(), !isFault(err); c.answered && c.number == 0 {
+		c.ended, c.answered = h.tick(), !isFault(err)
+		if c.answered && c.number == 0 {
 			c.failure = api.KindOf(err)
 		}
 	}
@@ -227,7 +228,8 @@ func (h *history) replace(fork func(exposed bool) (heir string, err error)) erro
 	heir, err := fork(exposed)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.heir, h.replacing = heir, false; err == nil {
+	h.heir, h.replacing = heir, false
+	if err == nil {
 		for _, c := range h.calls {
 			c.cancel()
 		}

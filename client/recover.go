@@ -192,7 +192,8 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses, running []*api.Com
 func (s *Sandbox) resend(ctx context.Context, call *pastCall) error {
 	req := proto.Clone(call.req).(change)
 	if input, ok := req.(*api.InputRequest); ok {
-		if input.HeldUs, input.DelayedUs = 0, 0; len(input.Data) == 0 && !input.Close {
+		input.HeldUs, input.DelayedUs = 0, 0
+		if len(input.Data) == 0 && !input.Close {
 			return nil
 		}
 	}
@@ -217,7 +218,8 @@ func (c *replayed) start(ctx context.Context, heir *Sandbox, req *api.ExecReques
 			return c.err
 		}
 	}
-	if c.done = done; req.Background {
+	c.done = done
+	if req.Background {
 		<-done
 		c.done = nil
 	}

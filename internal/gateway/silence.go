@@ -88,7 +88,8 @@ func (s *silences) watch(ctx context.Context) {
 		case f := <-findings:
 			delete(followed, f.host)
 			if !slices.Equal(silent[f.host], f.sandboxes) {
-				if silent[f.host] = f.sandboxes; len(f.sandboxes) == 0 {
+				silent[f.host] = f.sandboxes
+				if len(f.sandboxes) == 0 {
 					delete(silent, f.host)
 				}
 				s.publish(ctx, slices.Concat(slices.Collect(maps.Values(silent))...))

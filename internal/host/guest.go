@@ -243,7 +243,7 @@ func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.L
 		res.Commands, err = in.Commands().ListCommands(ctx)
 		res.Ended = in.Commands().ListEnded()
 		if in.Sandbox != nil {
-			res.StartedFrom = in.Sandbox.Commands().StartedFrom()
+			res.StartedFrom = in.Sandbox.Commands().Numbers.StartedFrom()
 		}
 		return err
 	})

@@ -356,7 +356,7 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 				return err
 			}
 			if in.Sandbox != nil {
-				in.Sandbox.Commands().SkipNumber()
+				in.Sandbox.Commands().Numbers.Skip()
 			}
 			if err := in.SetNetwork(ctx, req.Network.Common(b.record.Spec.GetNetwork())); err != nil {
 				return err

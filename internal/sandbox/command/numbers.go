@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/level"
@@ -18,29 +19,32 @@ func Numbered(ctx context.Context) (context.Context, *uint64) {
 	return context.WithValue(ctx, numberKey{}, number), number
 }
 
-// numberLocked is for a call that has just changed the sandbox, and still keeps captures out.
-func (t *Table) numberLocked(ctx context.Context) {
-	if number, ok := ctx.Value(numberKey{}).(*uint64); ok && t.Level >= level.Four {
-		t.calls++
-		*number = t.calls
+// Numbers counts one sandbox's calls.
+type Numbers struct {
+	last atomic.Uint64
+	// formerOwner and formerCount are from the saved table.
+	formerOwner string
+	formerCount uint64
+}
+
+// give is for a call that has just changed the sandbox, and still keeps captures out.
+func (n *Numbers) give(ctx context.Context, at level.Level) {
+	if number, ok := ctx.Value(numberKey{}).(*uint64); ok && at >= level.Four {
+		*number = n.last.Add(1)
 	}
 }
 
-// SkipNumber is for a change that no client can make again, such as a connection to a port.
-func (t *Table) SkipNumber() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.calls++
-}
+// Skip is for a change that no client can make again, such as a connection to a port.
+func (n *Numbers) Skip() { n.last.Add(1) }
 
 // StartedFrom describes the state that the sandbox was last restored from.
-func (t *Table) StartedFrom() *api.SavedCalls {
-	return &api.SavedCalls{Sandbox: t.formerOwner, Count: t.formerCalls}
+func (n *Numbers) StartedFrom() *api.SavedCalls {
+	return &api.SavedCalls{Sandbox: n.formerOwner, Count: n.formerCount}
 }
 
-func (t *Table) restoreCount(saved *CommandTable) {
-	t.formerOwner, t.formerCalls = saved.GetOwner(), saved.GetCalls()
-	if t.formerOwner == t.ID {
-		t.calls = t.formerCalls
+func (n *Numbers) restore(saved *CommandTable, owner string) {
+	n.formerOwner, n.formerCount = saved.GetOwner(), saved.GetCalls()
+	if n.formerOwner == owner {
+		n.last.Store(n.formerCount)
 	}
 }

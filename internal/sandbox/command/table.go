@@ -33,8 +33,9 @@ const (
 // daemon's end of their pipes, and outlasts any one jail.
 type Table struct {
 	Config
-	host *Host
-	late lateWork
+	Numbers Numbers
+	host    *Host
+	late    lateWork
 	// resent is the last time that a request to a service was sent again.
 	resent atomic.Pointer[resend]
 	// waitingBodies is its part of the Host's.
@@ -48,18 +49,15 @@ type Table struct {
 	list    []*command
 	keys    []uint64
 	// The first oldKeys of them were there at agedAt.
-	oldKeys int
-	agedAt  int64
-	claimed map[uint64]bool // keys of calls in progress
-	// calls is the last number given. The former ones are from the saved table (numbers.go).
-	calls, formerCalls uint64
-	formerOwner        string
-	lastStream         uint64
-	log                commandLog
-	marks              []*Mark // none of them ever changes
-	run                *Run    // nil when parked
-	forks              forkCounts
-	debt               debt
+	oldKeys    int
+	agedAt     int64
+	claimed    map[uint64]bool // keys of calls in progress
+	lastStream uint64
+	log        commandLog
+	marks      []*Mark // none of them ever changes
+	run        *Run    // nil when parked
+	forks      forkCounts
+	debt       debt
 	// earlier has the sandbox's losses that Stalls does not count, and reported those of all its losses that callers have been told.
 	earlier, reported losses
 	// suspicions has the reason of each Suspect that has not been withdrawn.
@@ -172,7 +170,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.earlier = saved.GetUnreported().losses()
-	t.restoreCount(saved)
+	t.Numbers.restore(saved, t.ID)
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
@@ -263,9 +261,7 @@ func (t *Table) Once(ctx context.Context, key string, f func(*Run) error) error 
 func (t *Table) once(ctx context.Context, key string, f func() error) (err error) {
 	if key == "" {
 		if err = f(); err == nil {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			t.numberLocked(ctx)
+			t.Numbers.give(ctx, t.Level)
 		}
 		return err
 	}
@@ -288,7 +284,7 @@ func (t *Table) once(ctx context.Context, key string, f func() error) (err error
 	if err == nil {
 		t.ageKeysLocked()
 		t.keys = append(t.keys, hash)
-		t.numberLocked(ctx)
+		t.Numbers.give(ctx, t.Level)
 	}
 	t.notifyLocked()
 	return err
