@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Shows where the time of a run of `weight` goes. `performance.sh where` runs it, and docs/performance.md explains the table.
+"""Shows where the time of a run of `weight` goes. `performance.sh where` runs it. See docs/performance.md.
 
-where.py watch NAME DIR PID   sample the machine and DIR's disk into NAME.samples and NAME.perf, until NAME.log says that all are graded
-where.py table NAME           print each phase's use of the machine, the tails, and what the slowest rollouts waited for
+where.py watch NAME DIR PID   sample the machine and DIR's disk, until NAME.log says that all are graded
+where.py table NAME           print each phase's use of the machine, the tails, and what rollouts waited for
+where.py timeline NAME        print the machine and the busier host's memory, every 10 s
 where.py profile NAME...      print the mean core-seconds of these runs, by process and by function
 """
 
@@ -25,10 +26,12 @@ from typing import Any
 sys.dont_write_bytecode = True
 
 import host_rig  # noqa: E402
+import host_timeline  # noqa: E402
 import rig  # noqa: E402
 from slice_profile import PLUMBING, read_stacks  # noqa: E402
 
 PERF_HZ = 29
+MEMORY_EVERY = 40
 PLAY = "before", "after"
 # The first pattern that matches a process's command line names it. A process that matches none is a sandbox's.
 ROLES = {
@@ -64,6 +67,12 @@ def sample_machine(disk: Path) -> Sample:
     return sample
 
 
+def own_memory_cgroup() -> Path:
+    """On cgroup v2 nothing is found beneath it, and the timeline is empty."""
+    found = re.search(r":memory:/(.*)", Path("/proc/self/cgroup").read_text())
+    return Path("/sys/fs/cgroup/memory", found[1] if found else "")
+
+
 def find_roles() -> dict[str, str]:
     roles = {}
     for process in Path("/proc").glob("[0-9]*"):
@@ -77,6 +86,7 @@ def find_roles() -> dict[str, str]:
 def watch(name: str, disk: Path, driver: int) -> None:
     samples: list[Sample] = []
     roles: dict[str, str] = {}
+    memory: list[Sample] = []
     perf, phase = None, "prepare"
     while phase != "graded" and Path(f"/proc/{driver}").exists():
         time.sleep(0.25)
@@ -84,13 +94,16 @@ def watch(name: str, disk: Path, driver: int) -> None:
         phase = ["prepare", *(phase for phase, words in host_rig.PHASES.items() if words in log)][-1]
         if phase != "prepare":
             samples.append(sample_machine(disk) | {"phase": phase})
+        if len(samples) % MEMORY_EVERY == 1:
+            with contextlib.suppress(OSError):  # the cluster is stopping
+                memory.append(samples[-1] | {"memory_mib": host_rig.sample_memory(own_memory_cgroup())})
         if samples and not perf:
             record = "perf", "record", "-qagB", "-ecpu-clock", f"-F{PERF_HZ}", "-kmono", "-o", f"{name}.perf"
             perf, roles = subprocess.Popen(record), find_roles()
     if perf:
         perf.send_signal(signal.SIGINT)
         perf.wait(timeout=120)
-    Path(f"{name}.samples").write_text(json.dumps({"samples": samples, "roles": roles}))
+    Path(f"{name}.samples").write_text(json.dumps({"samples": samples, "roles": roles, "memory": memory}))
 
 
 def read_phases(name: str) -> dict[str, list[Sample]]:
@@ -159,6 +172,18 @@ def print_waits(name: str) -> None:
         print(f"{title}, mean ms:", listed(means, 9))
 
 
+def print_timeline(name: str) -> None:
+    print("s,phase cores read written io%|heap bases cache kernel|private cache kernel|all, in tenths of a GiB")
+    samples = json.loads(Path(f"{name}.samples").read_text())["memory"]
+    for first, last in itertools.pairwise(sample for sample in samples if sample["memory_mib"]):
+        busy, read, written, io = (
+            (last[key] - first[key]) / (last["s"] - first["s"]) for key in ("busy_s", "read_mib", "written_mib", "io")
+        )
+        columns = [busy, read, written, 100 * io], *host_timeline.memory(last)
+        shown = "|".join(" ".join(f"{value:.0f}" for value in column) for column in columns)
+        print(f"{last['s'] - samples[0]['s']:.0f}{last['phase'][0]}", shown)
+
+
 def print_profile(names: list[str], lines: int) -> None:
     """Core-seconds while rollouts play, which leaves out the pause and the resume."""
     programs, roots, packages = (defaultdict[str, float](float) for _ in range(3))
@@ -181,7 +206,7 @@ def print_profile(names: list[str], lines: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=("watch", "table", "profile"))
+    parser.add_argument("action", choices=("watch", "table", "timeline", "profile"))
     parser.add_argument("names", nargs="+")
     parser.add_argument("--lines", type=int, default=36)
     args = parser.parse_args()
@@ -191,6 +216,8 @@ def main() -> None:
     elif args.action == "table":
         print_machine(args.names[0])
         print_waits(args.names[0])
+    elif args.action == "timeline":
+        print_timeline(args.names[0])
     else:
         print_profile(args.names, args.lines)
 
