@@ -39,6 +39,7 @@ ROLES = {
     "ceph": r"^\S*(ceph-|radosgw)",
     "driver": r"^\S*(forkyard bench|perf )|where\.py",
     "lazyfs": "--part lazyfs",
+    "images": r"^\S*forkyard-images",
     "daemon": "--part daemon",
     "control": r"^\S*forkyard (gateway|janitor|up|host) ",
 }
