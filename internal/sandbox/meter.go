@@ -89,7 +89,9 @@ func (g *reading) isDueForALook(status *health.Status) bool {
 	if elapsed < time.Duration(len(g.threads.threads))*threadInterval {
 		return false
 	}
-	return elapsed >= stall.JobInterval || g.overdue || isTroubled(status) || g.look.Waiting() > 0 || g.sandbox.stalls.Charging()
+	// Other waits, as those of a capture, count only while the host is troubled.
+	waits := g.look.Waiting() > g.look.Threads[stall.ForOther]
+	return elapsed >= stall.JobInterval || g.overdue || isTroubled(status) || waits || g.sandbox.stalls.Charging()
 }
 
 // isTroubled leaves out a slow disk. It is often slow for a moment, and costs a job nothing until that has lasted.

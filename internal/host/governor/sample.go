@@ -1,12 +1,13 @@
 package governor
 
 import (
+	"bytes"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -193,7 +194,7 @@ func (l *loop) mayHaveChanged(m *member) bool {
 	}
 	age := l.stepped.Sub(m.measuredAt)
 	if m.sampled.InCall {
-		return age >= inCallEvery
+		return age >= inCallEvery-tick.Interval
 	}
 	calledSince := m.sampled.LastCall > m.measuredAt.Sub(l.began)
 	return !m.sampled.Parked && (calledSince || m.changed.Load() || age >= idleEvery)
@@ -275,11 +276,10 @@ func openRunQueue() *runQueue {
 
 func (q *runQueue) perCore() float64 {
 	var text [128]byte
-	var average float64
-	runnable := 1 // this thread
-	n, _ := q.loadavg.ReadAt(text[:], 0)
-	_, _ = fmt.Sscanf(string(text[:n]), "%f %f %f %d/", &average, &average, &average, &runnable)
-	return float64(runnable-1) / float64(q.cores)
+	n, _ := unix.Pread(int(q.loadavg.Fd()), text[:], 0)
+	before, _, _ := bytes.Cut(text[:max(n, 0)], []byte("/"))
+	runnable, _ := strconv.Atoi(string(before[bytes.LastIndexByte(before, ' ')+1:]))
+	return float64(max(runnable-1, 0)) / float64(q.cores) // less this thread
 }
 
 func (q *runQueue) close() { _ = q.loadavg.Close() }

@@ -188,13 +188,17 @@ func (st *step) park() {
 	if st.overfull() || forTurns > 0 {
 		st.parkBusy(less(st.pinned()+forTurns, st.ofCapacity(Critical)), st.sample.Now-waitingSince)
 	}
+	tooHot := st.hotSet() > st.ofLimit(Critical)
+	if !tooHot && !slices.ContainsFunc(st.sample.Sandboxes, func(s Sandbox) bool { return s.WantsCompaction }) {
+		return // which spares a calm host the sorting of all its sandboxes
+	}
 	for _, s := range st.idleByWorth() {
 		why := NoReason
 		switch {
 		case s.WantsCompaction:
 			why = Compaction
 		// A park writes again all that has been offloaded, to free only the little that is left.
-		case st.hotSet() > st.ofLimit(Critical) && st.idleFor(s) > st.queue.longIdle:
+		case tooHot && st.idleFor(s) > st.queue.longIdle:
 			why = LongIdle
 		}
 		// These are not urgent, so they leave workers for the parks that are.
