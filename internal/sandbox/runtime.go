@@ -103,21 +103,20 @@ type Config struct {
 
 // A Runtime starts sandboxes. It is safe for concurrent use.
 type Runtime struct {
-	cfg        Config
-	jails      *jail.Factory
-	disks      *disk.Pool
-	pager      *pager.Pager
-	overruns   *cgroup.Overruns
-	budget     *budget.Pool
-	commands   *command.Host
-	files      *files.Host
-	services   *service.Host
-	stalls     *stall.Tracker
-	health     *health.Monitor
-	grown      hostGrowth
-	arrivals   arrivals
-	trialJails trialJails
-	shapes     knownShapes
+	cfg      Config
+	jails    *jail.Factory
+	disks    *disk.Pool
+	pager    *pager.Pager
+	overruns *cgroup.Overruns
+	budget   *budget.Pool
+	commands *command.Host
+	files    *files.Host
+	services *service.Host
+	stalls   *stall.Tracker
+	health   *health.Monitor
+	grown    hostGrowth
+	arrivals arrivals
+	shapes   knownShapes
 	// trialBytes is the memory that trials have claimed.
 	trialBytes atomic.Int64
 	// capacity is for LimitMemory, and frozen for Frozen in nanoseconds.

@@ -167,13 +167,6 @@ func (t *trials) restore(ctx context.Context, c *Capture, kind trialKind) error 
 	try := func() error {
 		return s.rt.restoreOnTrial(ctx, c, &api.Spec{Limits: s.limits}, kind, s.watchdog.noteProgress)
 	}
-	if kind == forPause {
-		if err := t.restoreInReusedJail(ctx, c); errors.Is(err, errRebuilt) {
-			return err
-		} else {
-			slog.Warn("a trial in a reused jail has failed", "error", err)
-		}
-	}
 	occasion, patience := process.Resuming, trialQueue
 	if kind == forSnapshot {
 		occasion, patience = process.Forking, 0 // its upload waits until the trial has begun

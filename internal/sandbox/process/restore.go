@@ -51,8 +51,6 @@ type RestoreOptions struct {
 	// Rebuilt, if set, is called last, before any program runs. Until then a restore has more processes than the Image:
 	// a stand-in for each leader that is dead, and helpers.
 	Rebuilt func() error
-	// SparesInit is an error of Rebuilt after which only the restored processes are killed.
-	SparesInit error
 }
 
 // An Occasion says who else may use an Image's memory, which decides what is shared and what is loaded at once.
@@ -157,13 +155,6 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		})
 		if err != nil {
 			// Some may still be privileged, or known only to the kernel. All die with init.
-			if options.SparesInit != nil && errors.Is(err, options.SparesInit) {
-				init := r.tasks[initPID].threads
-				delete(r.tasks, initPID)
-				r.killAll()
-				tracer.Release(init)
-				return err
-			}
 			_ = unix.Kill(s.init, unix.SIGKILL)
 			r.killAll()
 		}
