@@ -21,7 +21,7 @@ A host remembers the *shapes* that it has restored, for as long as its incarnati
 | Sizes on the disk and in memory | A capture has a shape only if its restore needs under an eighth of each limit and of its free disk. |
 
 **It includes the files that a restore opens.** For each name on the way to an open or mapped file, and to each point on which a jail mounts, it has the type, mode, owner, extended attributes and link target, or that the name is missing.
-A mapped file counts with its exact size. Directories are content-addressed, so the result for one that siblings share is remembered by its hash.
+A mapped file counts with its exact size, and any other with the magnitude of its size in MiB. So does the summary of the tree, by which the disk is set up. Directories are content-addressed, so the result for one that siblings share is remembered by its hash.
 
 **Anything unknown gets a trial.** Every field of text in the descriptors' state must be on a list of those that name no other file. So unlinked files, FIFOs, named Unix sockets, inotify watches, files in the tmpfs, partly read directories and any field that is added later are always tried.
 So are sparse and hard-linked files that are open for writing, rollbacks and grafts.

@@ -39,9 +39,6 @@ func (rt *Runtime) watchLongJobs(ctx context.Context) {
 		others += allCPU
 		var known []*run
 		for _, s := range rt.list() {
-			if s.Rest() != 0 {
-				continue
-			}
 			r := s.current()
 			if r == nil || r.jail.Priority() != jail.Background {
 				continue

@@ -45,8 +45,10 @@ func (rt *Runtime) shapeOf(ctx context.Context, c *Capture, limits *api.Limits, 
 		return shape{}, err
 	}
 	room, limit := state.Room, diskBytes(limits)
-	if uint64(c.trialRoom.memory) > min(limits.MemoryMb<<20, rt.mostMemory)/farFromLimit ||
-		room.GetInherited() > 0 || withMetadata(room.GetOwn()) > min(room.GetFree(), limit, state.Disk.under(limit, manifest.Files).room())/farFromLimit && len(state.Processes) > 0 {
+	free := min(room.GetFree(), limit, state.Disk.under(limit, manifest.Files).room())
+	nearMemory := uint64(c.trialRoom.memory) > min(limits.MemoryMb<<20, rt.mostMemory)/farFromLimit
+	nearDisk := room.GetInherited() > 0 || len(state.Processes) > 0 && withMetadata(room.GetOwn()) > free/farFromLimit
+	if nearMemory || nearDisk {
 		return shape{}, errors.New("its restore comes near a limit")
 	}
 	sum := sha256.New()
@@ -55,10 +57,11 @@ func (rt *Runtime) shapeOf(ctx context.Context, c *Capture, limits *api.Limits, 
 	if err != nil {
 		return shape{}, err
 	}
-	fmt.Fprintln(sum, occasion, rt.levelFor(state), hasRun(manifest, state))
 	if !hasRun(manifest, state) {
 		return shape{}, errors.New("it has yet to be furnished")
 	}
+	// The disk is set up by the tree's summary.
+	fmt.Fprintln(sum, occasion, rt.levelFor(state), fds.Magnitude(manifest.Files.MaxIno()), manifest.Files.HasXattrs(), manifest.Files.HasLinks())
 	state.reduce()
 	for _, part := range []proto.Message{limits, state} {
 		encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(part)
@@ -169,7 +172,7 @@ func writeEntry(sum hash.Hash, e snapshot.Entry, use fds.Use) error {
 	}
 	size := e.Data.Size()
 	if !use.Maps {
-		size = fds.Magnitude(size) / 8
+		size = fds.Magnitude(size >> 20) // a large file is copied up in another way
 	}
 	fmt.Fprintf(sum, "%q %o %d %d %d %t %d %q %q %d\n", e.Name, e.Mode, e.UID, e.GID, e.Rdev, linked, e.Ino>>32, e.Link, e.Xattrs, size)
 	return nil

@@ -18,7 +18,8 @@ import (
 )
 
 // No list of checks at a capture is ever complete, so each is restored once before anybody relies on it, unless one of the
-// same shape has been (rule 10, known_shapes.go). The trial is an ordinary Start with the same limits, and so has a jail, ids and a disk of its own. It has no commands, has a network
+// same shape has been (rule 10, known_shapes.go). The trial is an ordinary Start with the same limits, and so has a jail, ids
+// and a disk of its own. It has no commands, has a network
 // only for a rollback, and is killed before any of the programs' code runs. Only a failure that lies in the state refuses the capture.
 // After any other, and where waiting for room could lose the state, the capture goes ahead untried and says so. See journal/trial-restore.md.
 
