@@ -31,6 +31,11 @@ It keeps a resting sandbox's size on disk only while the disk has room for two s
 **One tick** (`sandbox/tick`). Loops sleep until the nearest of a shared series of random instants, so the process wakes once for all of them. No goroutine drives them, so a loop that hangs holds up no other.
 While all sandboxes rest and none has a command, lazyfs and the disk are asked four times a second in place of twenty.
 
+**Cheaper reads.** Finding a cgroup's file took about 50 µs with cold caches, and reading it a fraction of that. So a running sandbox keeps two descriptors, for its CPU time and its memory. Its threads are now listed by one read of `tasks`, in place of a directory for each process.
+
+**Timers of a sandbox that is behind.** After a slow store, each late sandbox had all its threads read several times a second, for twenty times as long as it was late. They are now read again only if its CPU time has changed, or its first timer is near.
+The slice's calm store does not show this, and its gain was not measured.
+
 ## Options that were not taken
 | Option | Why not |
 |---|---|
