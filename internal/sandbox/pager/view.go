@@ -127,7 +127,8 @@ func InBulk(ctx context.Context) context.Context { return pagecache.InBulk(ctx) 
 
 // Read copies Offloaded pages into data, end to end.
 func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
-	// Many ranges lie in one piece, and are best read together.
+	// Many ranges lie in one piece, and are best read together. So are the slots of neighbouring pieces.
+	var fromDisk []slotRead
 	var p piece
 	var addrs []uint64
 	flush := func() error {
@@ -135,7 +136,8 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 			return nil
 		}
 		size := len(addrs) * pageSize
-		err := v.group.read(ctx, p, addrs, data[:size])
+		slots, err := v.group.readAllButSlots(ctx, p, addrs, data[:size])
+		fromDisk = append(fromDisk, slots...)
 		data = data[size:]
 		addrs = nil
 		return err
@@ -151,7 +153,10 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 			addrs = append(addrs, addr)
 		}
 	}
-	return flush()
+	if err := flush(); err != nil {
+		return err
+	}
+	return v.group.disk.read(ctx, fromDisk)
 }
 
 // Release lets the View's slots on disk be used again.

@@ -47,8 +47,8 @@ type visit struct {
 	process *frozenProcess
 	maps    []tracee.Mapping
 	paged   *pager.Space // nil if it has none
-	// alone says that no other process has paged memory, or enough to be offloaded.
-	alone bool
+	// hasCompany says that the sandbox has another process. alone says that none of those has paged memory, or enough to be offloaded.
+	hasCompany, alone bool
 }
 
 // visitEach calls fn for each process that has written at least that much.
@@ -100,7 +100,7 @@ func (f *Frozen) visit(p *frozenProcess, all allMappings, fn func(*visit) error)
 	if v.paged, err = f.findPaged(v.maps, scratch); err != nil {
 		return err
 	}
-	v.alone = f.isAlone(p, v.paged)
+	v.hasCompany, v.alone = len(f.processes) > 1, f.isAlone(p, v.paged)
 	return fn(v)
 }
 
@@ -149,11 +149,13 @@ func (v *visit) offload(ctx context.Context) error {
 		return err
 	}
 	// Each process would get its own copy of a shared page back. Small gaps between those are not worth a call each.
-	shared, err := pager.SharedPages(v.process.pid, stopped.Private())
-	if err != nil {
-		return err
+	var shared pages
+	if v.hasCompany {
+		if shared, err = pager.SharedPages(v.process.pid, stopped.Private()); err != nil {
+			return err
+		}
 	}
-	kept = kept.union(pages(shared).coarse(smallArea))
+	kept = kept.union(shared.coarse(smallArea))
 	if v.alone {
 		v.paged.SetVersions(nil) // they would tell its pages from nobody's
 	} else {
@@ -167,7 +169,7 @@ func (v *visit) offload(ctx context.Context) error {
 		return v.flush()
 	})
 	// It may have stored some even if it has failed.
-	if heldOrigins(stopped).bytes() >= leastShown {
+	if stopped.HeldBytes() >= leastShown {
 		v.sandbox.paged.note(v.process.pid, int32(v.process.threads[0].status.Uint("NStgid", 10)), v.paged, true)
 	}
 	return err

@@ -34,11 +34,6 @@ func (m movedPages) at(origins pages) (found pages) {
 	return found
 }
 
-func heldOrigins(stopped *pager.Stopped) pages {
-	held, _ := stopped.Held()
-	return movedPages(held).origins()
-}
-
 // noteOwn gives the process's own version to the pages of its paged memory that it has written, but for the shared ones.
 func noteOwn(space *pager.Space, stopped *pager.Stopped, shared pages) {
 	own := movedPages(stopped.Written())
