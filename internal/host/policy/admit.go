@@ -72,6 +72,8 @@ type request struct {
 	pledge                         pledge
 	// A Command counts as using a core until its sandbox has been measured, or at most until unmeasuredUntil, which is then zero.
 	unmeasuredUntil time.Duration
+	// metOffloads says that a Command has had to wait for those.
+	metOffloads bool
 	// long says that a Command has run for long enough to be no longer recent.
 	long bool
 	// express says that a Command has one of the slots that are kept for quick ones.
@@ -122,7 +124,7 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 	r := &request{Request: asked, ticket: q.lastTicket, askedAt: now, since: now - asked.Waited}
 	switch r.Kind {
 	case Command:
-		r.since -= min(p.historyOf(r.Sandbox).spent, p.settings.MaxHeadStart)
+		r.since -= p.headStart(p.historyOf(r.Sandbox))
 		p.noteGap(r.Gap)
 		p.joinFamily(now, r)
 	case Resume, Branch, Group:
@@ -144,6 +146,9 @@ func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
 	case r.Kind == Command:
 		h := p.historyOf(r.Sandbox)
 		h.spent += now - r.askedAt
+		if r.metOffloads {
+			h.forOffloads += r.grantedAt - r.askedAt
+		}
 		h.commands = max(h.commands-1, 0)
 		h.turn.active = h.turn.active && h.commands > 0
 		p.endGrowth(now, h)

@@ -45,11 +45,19 @@ func (p *Policy) waitsForOffloads(now time.Duration, r *request) bool {
 	state := &p.memory
 	behind := less(state.leaving, p.historyOf(r.Sandbox).leaving) > p.sample.Memory.Limit/leavingShare
 	if behind && state.allowed < 1 && now < state.passedAt+p.settings.Interval {
+		r.metOffloads = true
 		return true
 	}
 	state.allowed--
 	state.passedAt = now
 	return false
+}
+
+// headStart is how much earlier a sandbox's command counts as having come. A slow disk can hold every command for seconds. If all
+// were then served in order, a sandbox with many calls would wait many times as long as the others, and its group with it.
+func (p *Policy) headStart(h *history) time.Duration {
+	const mostForOffloads = 3
+	return min(h.spent, p.settings.MaxHeadStart+min(h.forOffloads, mostForOffloads*p.settings.MaxHeadStart))
 }
 
 // namesAreWorthDropping takes what an offload would leave of a sandbox for a sign of how many it has.

@@ -92,7 +92,7 @@ type Settings struct {
 	// ReplayShare is the share of the cores that replayed commands may have beside others.
 	ReplayShare float64
 	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
-	// sandbox's commands have taken so far, up to MaxHeadStart.
+	// sandbox's commands have taken so far, up to MaxHeadStart. Waits for offloads count for up to three times as much again.
 	MaxHeadStart time.Duration
 
 	// A sandbox of the usual weight that has used more CPU time than CPUBurst, fading over CPUWindow, gives way to others.
