@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -164,6 +165,22 @@ func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
 		go m.trimWhileDue()
 	}
 	return err == nil
+}
+
+// writeOut waits until the disk has the packs of some chunks, and frees their pages. The store can be many times faster
+// than the disk, and what has not been written takes memory that the kernel cannot reclaim.
+func (m *mirror) writeOut(ctx context.Context, refs []pack.Ref) {
+	packs := map[pack.ID]bool{}
+	for _, ref := range refs {
+		packs[ref.Pack] = true
+	}
+	for id := range packs {
+		if f, err := pagecache.Open(m.path(id)); err == nil {
+			pagecache.FlushUntil(int(f.Fd()), ctx.Done())
+			pagecache.Drop(f)
+			f.Close()
+		}
+	}
 }
 
 // hasRoom stops writes early, since removing packs from a busy disk can be slower than adding them.
