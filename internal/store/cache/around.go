@@ -120,6 +120,11 @@ func (c *Cache) PrefetchWide(ctx context.Context, refs []pack.Ref) error {
 	if bytes == 0 || !c.mirror.hasRoom() || !c.fetchedAhead.take(bytes, c.mirror.maxBytes*3/4) {
 		return nil
 	}
+	bytes = min(bytes, mostUnwritten)
+	if err := c.mirror.unwritten.Acquire(ctx, bytes); err != nil {
+		return err
+	}
+	defer c.mirror.unwritten.Release(bytes)
 	defer c.mirror.writeOut(ctx, refs)
 	return waitAll(ctx, c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
 		for _, s := range bridge(coalesce(missing), freeGap) {

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -28,6 +29,8 @@ const (
 	touchEvery = time.Second
 	diskPage   = 4 << 10
 	bulkWrite  = 512 << 10
+	// mostUnwritten is how far fetching ahead may run in front of the disk.
+	mostUnwritten = 256 << 20
 )
 
 // mirror keeps a sparse copy of each pack, with fetched bytes at their own offsets. It needs no index, locks or
@@ -37,6 +40,8 @@ type mirror struct {
 	dir      string
 	maxBytes int64
 	sweeper  pagecache.Sweeper
+	// unwritten counts the bytes that are being fetched ahead, until writeOut has returned.
+	unwritten *semaphore.Weighted
 
 	mu        sync.Mutex
 	written   int64 // since the last trim began
@@ -48,7 +53,7 @@ type mirror struct {
 
 func newMirror(dir string, maxBytes int64) *mirror {
 	// Counting it as full has the first write measure what earlier processes left.
-	return &mirror{dir: dir, maxBytes: maxBytes, written: maxBytes}
+	return &mirror{dir: dir, maxBytes: maxBytes, written: maxBytes, unwritten: semaphore.NewWeighted(mostUnwritten)}
 }
 
 func (m *mirror) path(id pack.ID) string { return filepath.Join(m.dir, id.FileName()) }
