@@ -102,6 +102,7 @@ func (w *memoryWalk) take(move string) {
 	case "park":
 		check(t, w.Park(t.Context()))
 	case "offload":
+		y.SpareCores(w.random.IntN(2) == 0)
 		check(t, w.OffloadNow(t.Context()))
 	case "snapshot", "fork", "sibling":
 		c, err := w.Snapshot(t.Context())

@@ -38,6 +38,9 @@ func (rt *Runtime) readAheadRoom() uint64 {
 	return upTo - min(upTo, rt.pager.CopiedBytes())
 }
 
+// SpareCores has offloads leave their pages uncompressed, for as long as the disk keeps up.
+func (rt *Runtime) SpareCores(on bool) { rt.pager.SpareCores(on) }
+
 // LimitUnwritten says how much memory offloaded pages may take while they wait for the disk.
 func (rt *Runtime) LimitUnwritten(bytes uint64) { rt.pager.LimitUnwritten(bytes) }
 

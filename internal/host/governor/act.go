@@ -30,6 +30,7 @@ const (
 func (l *loop) carryOut(plan policy.Plan, members []*member) {
 	l.runtime.LimitMemory(plan.Capacity)
 	l.runtime.LimitUnwritten(plan.MostUnwritten)
+	l.runtime.SpareCores(plan.CoresBusy)
 	l.runtime.SlowFloods(plan.Shared)
 	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
 		go func() {

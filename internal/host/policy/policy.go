@@ -110,6 +110,8 @@ type Plan struct {
 	Capacity uint64
 	// MostUnwritten is how far Memory.Unwritten may grow. Beyond that, offloads wait for the disk.
 	MostUnwritten uint64
+	// CoresBusy says that commands want nearly all the cores, so that those are better spared than the disk.
+	CoresBusy bool
 	// Pauses is how many sandboxes there is memory to capture for a pause at once.
 	Pauses int
 	// Shared says that several sandboxes have lately been called, so that one's flood of output could delay another.
@@ -163,6 +165,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.plan.Reclaim = p.reclaim()
 	step.plan.Capacity = p.memory.capacity
 	step.plan.MostUnwritten = p.mostUnwritten()
+	step.plan.CoresBusy = p.coresAreBusy()
 	step.plan.Pauses = p.pauses()
 	step.plan.Shared = p.shared()
 	step.plan.Readings = p.readings()

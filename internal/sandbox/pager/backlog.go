@@ -17,26 +17,24 @@ import (
 // An offload does not wait for a disk that is behind. It leaves its compressed pages in memory, where they take a
 // fraction of the room that they had in their process, and they are written in the background. See journal/write-behind.md.
 
-const (
-	// longestWriteWait is how long an offload waits for its turn at the disk. A disk that keeps up is spared two copies.
-	longestWriteWait = 10 * time.Millisecond
-	// backlogWriters is enough to keep a disk busy, and leaves a turn for others.
-	backlogWriters = 2
-)
+// backlogWriters is enough for a fair share of the turns at the disk, beside those who write files back.
+const backlogWriters = 8
 
 // A backlog holds the writes of all Groups that the disk has yet to take, in one tmpfs file.
 type backlog struct {
 	file *os.File
 	// bytes is what it holds, and limit the most that it may.
 	bytes, limit atomic.Int64
-	// failing is set from a write that has failed until one succeeds. Offloads then write for themselves, and fail too.
-	failing atomic.Bool
+	// failing is set from a write that has failed until one is over. Offloads then write for themselves, and fail too.
+	failing     atomic.Bool
+	sparesCores atomic.Bool
 	// end is where the next write goes. No offset is used twice, so a reader that comes too late finds zeros.
 	end atomic.Int64
 
 	mu      sync.Mutex
 	waiting []*lateWrite // oldest first
-	writers int
+	// writing has the disks that a writer has in hand. A file system takes one write at a time for a file that grows.
+	writing map[*disk]bool
 }
 
 // A lateWrite is some blocks of a disk's file that are in the backlog. The disk gives them to no other write until it is over.
@@ -48,6 +46,11 @@ type lateWrite struct {
 	// unwanted says that no bundle lies in it any more. over says that the backlog no longer has it.
 	unwanted, over atomic.Bool
 }
+
+func newBacklog(file *os.File) *backlog { return &backlog{file: file, writing: map[*disk]bool{}} }
+
+// SpareCores has offloads leave their pages uncompressed, for as long as the disk keeps up.
+func (p *Pager) SpareCores(on bool) { p.backlog.sparesCores.Store(on) }
 
 // LimitUnwritten says how much memory offloaded pages may take while they wait for the disk. At first that is none.
 func (p *Pager) LimitUnwritten(bytes uint64) { p.backlog.limit.Store(int64(bytes)) }
@@ -87,41 +90,43 @@ func (b *backlog) add(w *lateWrite) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.waiting = append(b.waiting, w)
-	if b.writers < backlogWriters {
-		b.writers++
-		go b.drain()
+	if next := b.nextLocked(); next != nil {
+		go b.drain(next)
 	}
 }
 
-// next returns the oldest write. If there is none, the caller is no longer a writer.
-func (b *backlog) next() *lateWrite {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.waiting) == 0 {
-		b.writers--
-		b.failing.Store(false)
+// nextLocked takes the oldest write for a disk that has no writer, unless there are enough of those.
+func (b *backlog) nextLocked() *lateWrite {
+	if len(b.writing) >= backlogWriters {
 		return nil
 	}
-	w := b.waiting[0]
-	b.waiting = slices.Delete(b.waiting, 0, 1)
+	i := slices.IndexFunc(b.waiting, func(w *lateWrite) bool { return !b.writing[w.disk] })
+	if i < 0 {
+		return nil
+	}
+	w := b.waiting[i]
+	b.waiting = slices.Delete(b.waiting, i, i+1)
+	b.writing[w.disk] = true
 	return w
 }
 
 // drain keeps a write that fails, and tries it again after the others.
-func (b *backlog) drain() {
-	for w := b.next(); w != nil; w = b.next() {
-		if w.unwanted.Load() {
-			b.release(w)
-			continue
-		}
-		failed := b.write(w) != nil && !w.unwanted.Load()
+func (b *backlog) drain(w *lateWrite) {
+	for w != nil {
+		failed := !w.unwanted.Load() && b.write(w) != nil && !w.unwanted.Load()
 		b.failing.Store(failed)
 		if failed {
 			time.Sleep(tidyDelay) // by then a full disk may have been given room back
-			b.add(w)
 		} else {
 			b.release(w)
 		}
+		b.mu.Lock()
+		if failed {
+			b.waiting = append(b.waiting, w)
+		}
+		delete(b.writing, w.disk)
+		w = b.nextLocked()
+		b.mu.Unlock()
 	}
 }
 

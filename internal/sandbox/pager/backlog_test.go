@@ -138,6 +138,7 @@ func TestPagesAreRightWhereverTheyAre(t *testing.T) {
 		d.add(1+rng.IntN(windowPages), 7, pageSize/2)
 		time.AfterFunc(time.Duration(rng.IntN(20))*time.Millisecond, resume)
 		for range 8 {
+			d.backlog.sparesCores.Store(rng.IntN(2) == 0)
 			d.add(1+rng.IntN(windowPages), 7, rng.IntN(pageSize+1))
 			if err := d.check(d.pages); err != nil {
 				t.Fatal(err)
@@ -152,4 +153,22 @@ func TestPagesAreRightWhereverTheyAre(t *testing.T) {
 		resume()
 		d.drainAndCheck()
 	}
+}
+
+func TestCoresAreSparedOnlyWhileTheDiskKeepsUp(t *testing.T) {
+	d := newTestDisk(t)
+	d.backlog.limit.Store(1 << 30)
+	d.backlog.sparesCores.Store(true)
+	d.await("the disk counted as idle", func() bool { return !pagecache.Busy() })
+	d.add(windowPages, 1, pageSize/4)
+	if held := d.bytes(); held < windowSize {
+		t.Errorf("an idle disk was given only %d bytes", held)
+	}
+	resume := stopDisk(t)
+	d.add(windowPages, 1, pageSize/4)
+	if held := d.backlog.bytes.Load(); held == 0 || held > windowSize/3 {
+		t.Errorf("%d bytes wait for a disk that has stopped", held)
+	}
+	resume()
+	d.drainAndCheck()
 }

@@ -29,14 +29,17 @@ func newTestDisk(t *testing.T) *testDisk {
 	}
 	file := os.NewFile(uintptr(fd), "backlog")
 	t.Cleanup(func() { file.Close() })
-	d := &testDisk{&disk{dir: t.TempDir(), backlog: &backlog{file: file}}, t, rand.NewChaCha8([32]byte{}), map[uint32][]byte{}}
+	d := &testDisk{&disk{dir: t.TempDir(), backlog: newBacklog(file)}, t, rand.NewChaCha8([32]byte{}), map[uint32][]byte{}}
 	t.Cleanup(d.close)
 	return d
 }
 
 // add writes pages that lie a step apart, and begin with that many random bytes.
 func (d *testDisk) add(pages, step, random int) []uint32 {
-	data, addrs := make([]byte, pages*pageSize), make([]uint64, pages)
+	data, giveBack := borrow(pages)
+	defer giveBack()
+	clear(data)
+	addrs := make([]uint64, pages)
 	for i := range pages {
 		_, _ = d.rng.Read(pageOf(data, i)[:random])
 		addrs[i] = uint64(i * step * pageSize)
@@ -49,7 +52,7 @@ func (d *testDisk) add(pages, step, random int) []uint32 {
 		if d.pages[slot] != nil {
 			d.t.Fatalf("slot %d was given out twice", slot)
 		}
-		d.pages[slot] = pageOf(data, i)
+		d.pages[slot] = bytes.Clone(pageOf(data, i))
 	}
 	return slots
 }

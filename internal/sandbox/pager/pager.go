@@ -97,7 +97,7 @@ type Pager struct {
 	// evictions counts the times that pages have left a base, and mappings the windows that this process has mapped.
 	evictions atomic.Uint64
 	mappings  atomic.Int64
-	backlog   backlog
+	backlog   *backlog
 	// spaces counts the userfaultfds.
 	spaces     atomic.Int64
 	mostSpaces int64
@@ -128,7 +128,7 @@ func New(cfg Config) (*Pager, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("making a file for the backlog: %w", err), device.Close(), shared.Close())
 	}
-	p.backlog.file = os.NewFile(uintptr(fd), "backlog")
+	p.backlog = newBacklog(os.NewFile(uintptr(fd), "backlog"))
 	return p, nil
 }
 
@@ -144,7 +144,7 @@ func (p *Pager) CopiedBytes() uint64 { return p.copiedBytes.Load() }
 // NewGroup returns the Group of a sandbox. fail is called, perhaps more than once and from any goroutine, when a
 // program waits for a page that cannot be had. The program waits until it is killed. fail must not wait for Close.
 func (p *Pager) NewGroup(fail func(error)) *Group {
-	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir, backlog: &p.backlog}}
+	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir, backlog: p.backlog}}
 	g.life, g.end = context.WithCancel(context.Background())
 	return g
 }
