@@ -100,7 +100,7 @@ func newTransport(tls bool) (*http.Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = 64
+	transport.MaxIdleConnsPerHost = 128
 	transport.DialContext = newDialer().DialContext
 	transport.ResponseHeaderTimeout = 0 // only its call may give up a first try
 	return transport, nil

@@ -17,8 +17,8 @@ const (
 	leastRun, runGap = 8, 2 * time.Second
 	// mostRuns bounds the readers that are followed, and mostRunPacks the packs of each.
 	mostRuns, mostRunPacks = 1024, 1024
-	// wideReads is how many reads of over maxRequest are made at once, unless somebody waits for them.
-	wideReads = 8
+	// Reads of over maxRequest may be one part in wideShare of all that are made at once, unless somebody waits for them.
+	wideShare = 4
 	// leastWorth is a gap that costs even a nearby store less than half of what another request does.
 	leastWorth = 256 << 10
 )
@@ -128,7 +128,7 @@ func (c *Cache) PrefetchWide(ctx context.Context, refs []pack.Ref) error {
 	defer c.mirror.writeOut(ctx, refs)
 	return waitAll(ctx, c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
 		for _, s := range bridge(coalesce(missing), freeGap) {
-			started = append(started, c.launchLocked(&flight{span: s, wide: true}))
+			started = append(started, c.launchLocked(&flight{span: s, wide: true, forLater: true}))
 		}
 		return started
 	}))

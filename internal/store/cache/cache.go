@@ -130,7 +130,7 @@ func New(cfg Config) (*Cache, error) {
 		mirror:        newMirror(cfg.Dir, cmp.Or(cfg.MaxBytes, defaultMaxBytes)),
 		flights:       flights{byPack: map[pack.ID][]*flight{}, maxHeld: memoryBytes / 2},
 		decodeSlots:   make(chan struct{}, runtime.GOMAXPROCS(0)),
-		wideSlots:     make(chan struct{}, wideReads),
+		wideSlots:     make(chan struct{}, max(reads, defaultMaxStoreReads)/wideShare),
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}

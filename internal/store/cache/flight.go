@@ -11,6 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 // span is the bytes [from, to) of a pack.
@@ -37,6 +38,8 @@ type flight struct {
 	// doubted is the chunk that it fetches, if that was missing or had a bad hash. It then asks no peer, and if need be
 	// every endpoint of the store.
 	doubted *pack.Ref
+	// forLater says that nobody will read it soon, so it is not worth a place in the page cache.
+	forLater bool
 	// wide says that it has many bytes to save requests, so it asks no peer: that would make one for each block.
 	wide    bool
 	promote func()          // says that somebody is waiting for it
@@ -194,7 +197,11 @@ func (c *Cache) fly(f *flight) {
 		f.data, f.err = c.readStoreOrKept(context.Background(), f)
 	}
 	prepared(f.err == nil)
-	if f.err != nil || c.mirror.write(f.pack, f.from, f.data) {
+	write := writeCached
+	if f.forLater {
+		write = pagecache.WritePast
+	}
+	if f.err != nil || c.mirror.writeWith(write, f.pack, f.from, f.data) {
 		c.flights.remove(f)
 	} else {
 		c.flights.hold(f)

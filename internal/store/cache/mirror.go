@@ -144,6 +144,19 @@ func (m *mirror) prepare(id pack.ID) (done func(arrived bool)) {
 
 // write reports whether it kept data.
 func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
+	return m.writeWith(writeCached, id, off, data)
+}
+
+func writeCached(f *os.File, data []byte, off int64) error {
+	_, err := f.WriteAt(data, off)
+	if len(data) >= bulkWrite {
+		// Only what is written out can be dropped, and a host may fetch gigabytes in seconds.
+		_ = unix.SyncFileRange(int(f.Fd()), off, int64(len(data)), unix.SYNC_FILE_RANGE_WRITE)
+	}
+	return err
+}
+
+func (m *mirror) writeWith(write func(*os.File, []byte, int64) error, id pack.ID, off int64, data []byte) bool {
 	if !m.hasRoom() {
 		return false
 	}
@@ -152,11 +165,7 @@ func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
 		f, err = os.OpenFile(m.path(id), os.O_WRONLY|os.O_CREATE, 0o600)
 	}
 	if err == nil {
-		if _, err = f.WriteAt(data, off); len(data) >= bulkWrite {
-			// Only what is written out can be dropped, and a host may fetch gigabytes in seconds.
-			_ = unix.SyncFileRange(int(f.Fd()), off, int64(len(data)), unix.SYNC_FILE_RANGE_WRITE)
-		}
-		err = errors.Join(err, f.Close())
+		err = errors.Join(write(f, data, off), f.Close())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
