@@ -155,10 +155,12 @@ func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *ap
 	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Family: m.family, Bounded: req.HasBound(), Replayed: req.Replayed}
 	if m.commanded.Swap(true) {
 		request.Gap = max(time.Since(s.IdleSince()), 1)
-	} else if !m.waitingSince.IsZero() {
-		request.Waited = time.Since(m.waitingSince)
 	} else {
-		request.Waited = time.Duration(m.waited.Load())
+		log, _ := s.Commands().Log() // one that is damaged gives no head start
+		request.Waited, request.Spent = time.Duration(m.waited.Load()), rolloutTime(log.GetEntries(), s.Commands().ID, time.Now())
+		if !m.waitingSince.IsZero() {
+			request.Waited = time.Since(m.waitingSince)
+		}
 	}
 	m.queued.Add(1)
 	defer m.queued.Add(-1)

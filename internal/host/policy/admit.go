@@ -37,6 +37,8 @@ type Request struct {
 	Family string
 	// Gap is how long a Command's sandbox has been idle, or zero if this is its first.
 	Gap time.Duration
+	// Spent, for a sandbox's first Command on this host, is how long its rollout's commands had taken before.
+	Spent time.Duration
 	// Bounded says that a Command has a bound on the time that it may lose.
 	Bounded bool
 	// Replayed says that a Command repeats one that was lost.
@@ -109,8 +111,11 @@ type queue struct {
 	lastTurn time.Duration
 	// overloadedUntil is when new groups stop being charged a working set in advance.
 	overloadedUntil time.Duration
-	// behindUntil is a Window after a command or a wake had last waited for MaxWait.
+	// behindUntil is a Window after the queue was last too long. See isTooLong.
 	behindUntil time.Duration
+	// served counts the commands that have gone ahead in their turn after a wait, fading over a Window. It is as of servedAt.
+	served   float64
+	servedAt time.Duration
 	// callsWait says that grant has left a command or a wake waiting.
 	callsWait bool
 	// longIdle estimates Settings.LongIdleQuantile of the gaps between commands.
@@ -122,6 +127,9 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 	q := &p.queue
 	q.lastTicket++
 	r := &request{Request: asked, ticket: q.lastTicket, askedAt: now, since: now - asked.Waited}
+	if r.Spent > 0 {
+		p.historyOf(r.Sandbox).spent += r.Spent
+	}
 	switch r.Kind {
 	case Command:
 		r.since -= p.headStart(p.historyOf(r.Sandbox))
@@ -223,10 +231,11 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	// These are the reasons of the first that wait for a turn, and for room to start.
 	var turns, starts Reason
 	q.callsWait = false
+	q.served, q.servedAt = q.served*fade(max(now-q.servedAt, 0), p.settings.Window), max(now, q.servedAt)
+	if p.isTooLong(now) {
+		q.behindUntil = now + p.settings.Window
+	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
-		if p.waitsForHost(r) && now-r.askedAt > p.settings.MaxWait {
-			q.behindUntil = now + p.settings.Window
-		}
 		var why Reason
 		switch {
 		case r.Kind == Command && !p.slotIsFree(r) && !p.expressIsFree(now, r):
@@ -272,6 +281,9 @@ func (p *Policy) admit(now time.Duration, r *request) {
 	r.grantedAt = now
 	if r.Kind == Command {
 		p.takeSlot(r)
+		if r.why != NoReason && !r.express {
+			q.served++
+		}
 		p.historyOf(r.Sandbox).commands++
 		p.beginGrowth(now, p.historyOf(r.Sandbox))
 		p.beginReplay(now, r)
@@ -328,6 +340,24 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 		p.queue.overloadedUntil = now + p.settings.Window
 	}
 	return why
+}
+
+// isTooLong reports whether a call has waited for MaxWait, and serving all that wait would take as long. The first alone proves little:
+// new sandboxes go last, so they wait for that long on a host that is only just busy. Holding a group back there would make it the slowest.
+func (p *Policy) isTooLong(now time.Duration) bool {
+	var calls float64
+	var overdue bool
+	for _, r := range p.queue.waiting {
+		if !p.waitsForHost(r) {
+			continue
+		}
+		late := now-r.askedAt > p.settings.MaxWait
+		if late && r.Kind == Wake {
+			return true
+		}
+		calls, overdue = calls+1, overdue || late
+	}
+	return overdue && calls > p.queue.served*p.settings.MaxWait.Seconds()/p.settings.Window.Seconds()
 }
 
 // behind reports whether commands have lately queued for too long. On a host with memory to spare, that is over once none waits.

@@ -24,7 +24,7 @@ type Settings struct {
 	Window time.Duration
 	// MaxStall is the share of time stalled for memory above which new groups wait.
 	MaxStall float64
-	// MaxWait is how long a command or a wake may wait for its turn before new groups do.
+	// MaxWait is how long the queue of commands and wakes may be before new groups wait.
 	MaxWait time.Duration
 	// PauseReserve is kept from sandboxes, for the host to pause them with. It is never more than an eighth of the host.
 	PauseReserve uint64
