@@ -15,7 +15,7 @@ The benchmark's pages are half random, so no codec can pass 52%. These are one r
 
 S2 takes 5 to 7 µs to encode a page and 2 to decode it, and its better level 8 to 12 to encode. MinLZ's quickest takes half of S2's time at 32 pages, but a typical window has 20 from one offload.
 
-**When.** 2a81fb29 always compressed. On the slow rig that took 11 of 640 core-seconds, where the write itself takes 1.6. At full size, on a disk of 2,500 MiB/s, S2 took 69 core-seconds where it had taken 13, on a host that is short of cores.
+**When.** 2a81fb29 always compressed. On the slow rig that took 11 of 675 core-seconds, where the write itself takes 1.6. At full size, on a disk of 2,500 MiB/s, S2 took 69 core-seconds where it had taken 13, on a host that is short of cores.
 So a host now spends what it has to spare. It leaves pages uncompressed only while commands want three quarters of its cores and the disk keeps up. Whatever waits in [the backlog](write-behind.md) is compressed.
 Going by the disk alone would save more CPU, but would use up a burst of a cloud disk before the peak that needs it.
 

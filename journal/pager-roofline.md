@@ -4,7 +4,7 @@
 A full host uses 29 of its 32 cores at the peak, and the pager is the daemon's largest part. We looked for a way to avoid the cycle of offload and return, and for memory to give back.
 
 ## The profile
-These are core-seconds in one run of the slow rig at 0854f049, from the first fork until 50 s after the resume. All processes took about 640, and the run had 630 offloads. The machine was busy, which inflates every row alike.
+These are core-seconds in one run of the slow rig at 0854f049, from the first fork until 50 s after the resume. All processes took 675, and the run had 630 offloads. The machine was busy, which inflates every row alike.
 
 | | Core-s | What it is | What could go |
 |---|---|---|---|
@@ -13,13 +13,13 @@ These are core-seconds in one run of the slow rig at 0854f049, from the first fo
 | Reading own pages after the resume | 9.6 | Decoding and hashing, again at each return | None without more writes |
 | Reading slots | 5.7 | Half is decoding | That half, while cores are busy |
 | Applying deltas | 2.0 | One cache miss for each line of the base's page | None |
-| Copying pages out | 7.8 | `/proc/PID/mem` copies twice, in a call for each run | A third: **done**, with `process_vm_readv` |
+| Copying pages out | 7.8 | `/proc/PID/mem` copies twice, in a call for each run | About a fifth: **done**, with `process_vm_readv` |
 | Comparing with the base | 2.7 | Cache misses | None |
 | Compressing; writing | 8.8; 1.6 | 6 µs a page | The first, while cores are busy: **done** |
 | `smaps`; the scan; shared pages; lists | 2.0; 2.2; 1.4; 0.5 | A walk of the page tables each | The last two for a lone process: **done** |
 | The process's own discards | about 6 | Freeing pages, and unmapping the base | None |
 
-So the pager takes 12% of the host, and this design's floor is about 9%: the rows that move each byte once. The rest of the gap to 22 cores is not in the pager.
+So the pager takes 10% of the host, and this design's floor is about 8%: the rows that move each byte once. The rest of the gap to 22 cores is not in the pager.
 
 ## Ways to avoid the cycle
 None of these was built. The figures are estimates from the profile above.

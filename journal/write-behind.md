@@ -36,7 +36,8 @@ None had a wrong answer or an `Interrupted`.
 | The same at 1694a833 | 40 | 27.5; 11.1 | 100%, in one sample | 39 |
 | The same | 80 | 6.6; 3.2 | 93% | 43 |
 
-The first row is no fair baseline, as far more CPU was stolen from it. Earlier runs of that code, without stolen time, waited 25 and 35 s on faster disks than this.
+The first row is no fair baseline, as far more CPU was stolen from it. Earlier builds had waited 25 and 35 s on rigs with faster disks than this.
+On another VM, whole runs of 16a5dea9 and of 518a330a, which has the second row's changes, had a group wait of 30.6 and 23.4 s. They ran side by side with a third rig, and lost much CPU.
 
 ## Wrong guesses
 - **That the gate could go by the working set.** The first one closed at 81.5% of that. But the working set leaves out dirty page cache and the kernel memory of our own processes, which were 9% of the host. At half speed the host sat at its limit, and a whole run on another machine had 84 commands `Interrupted`.
