@@ -39,13 +39,16 @@ Short calls beside six sandboxes that are graded without a pause, with enough sl
 We kept 2 slots a core. With the express slots that makes 3, which a host of two cores already had, and which bounds how much a command's own timers can lose.
 
 ## Who waits at the peak
-Two more changes followed from full-size tables of 16a5dea9 and 518a330a. **Neither has been timed,** as the machine was too disturbed.
+Three more changes followed from full-size tables of 16a5dea9 and 518a330a. **None has been timed,** as the machine was too disturbed.
 
 **New groups were held back too readily.** In the two worst runs the slowest rollouts had waited 14 s for their forks, with a third of the cores idle. A group waited once any command had queued for 4 s.
 But a new sandbox goes last, so that happens as soon as a host has been slightly over its capacity for 4 s, however short the queue is. Holding the next groups back then made them the slowest.
 The whole queue must now also be 4 s long, at the rate at which waiting commands have lately been served. The tables do not give the reason for each wait; we ruled the others out by the memory readings.
 
 **A rollout paid twice.** The head start was forgotten at a resume and at a branch, so a rollout that had waited most before the preemption had no lead after it. A sandbox's first command on a host now brings the time in its log of commands.
+
+**Quick calls waited for offloads,** and so for the disk. A sandbox's first command on a host, and those of one that has lately had eight quick ones, now take an express slot in place of that wait, until memory reaches its last mark.
+Being quick is not enough here, since a call that uses little CPU of its own can still bring back all its offloaded pages.
 
 ## Costs
 While the cores are busy, a command that gives way runs about half as fast as before in the worst case: three commands share each core, and the favoured ones have a quarter of the cores. Commands with `max_lost` never give way.

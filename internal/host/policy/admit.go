@@ -237,6 +237,7 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
 		var why Reason
+		r.express = false
 		switch {
 		case r.Kind == Command && !p.slotIsFree(r) && !p.expressIsFree(now, r):
 			why = CoresBusy

@@ -45,12 +45,22 @@ func (p *Policy) waitsForOffloads(now time.Duration, r *request) bool {
 	state := &p.memory
 	behind := less(state.leaving, p.historyOf(r.Sandbox).leaving) > p.sample.Memory.Limit/leavingShare
 	if behind && state.allowed < 1 && now < state.passedAt+p.settings.Interval {
+		if r.express = p.passesOffloads(now, r); r.express {
+			return false
+		}
 		r.metOffloads = true
 		return true
 	}
 	state.allowed--
 	state.passedAt = now
 	return false
+}
+
+// passesOffloads reports whether a command may take an express slot in place of that wait. It must be unlikely to touch much memory:
+// its sandbox's first on this host, or one of many quick ones. At Emergency none does.
+func (p *Policy) passesOffloads(now time.Duration, r *request) bool {
+	const many = 8
+	return p.sample.Memory.Used < p.ofLimit(Emergency) && p.expressIsFree(now, r) && (r.Gap == 0 || p.historyOf(r.Sandbox).cpu.commands >= many)
 }
 
 // headStart is how much earlier a sandbox's command counts as having come. A slow disk can hold every command for seconds. If all

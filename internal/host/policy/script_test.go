@@ -248,7 +248,7 @@ func (s *script) ask(t *testing.T, args []datadriven.CmdArg) {
 	scan(t, args, map[string]any{
 		"name": &r.name, "kind": &request.Kind, "id": &id, "count": &request.Count, "bytes": &request.Bytes, "waited": &request.Waited,
 		"displaced": &request.Displaced, "files": &request.Files, "queues": &request.Queues, "within": &request.Within, "bounded": &request.Bounded,
-		"family": &request.Family, "replayed": &request.Replayed,
+		"family": &request.Family, "gap": &request.Gap, "replayed": &request.Replayed,
 	})
 	request.Sandbox, r.sandbox = ID(id), ID(id)
 	var granted []Ticket

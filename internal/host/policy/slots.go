@@ -78,7 +78,7 @@ func (p *Policy) waitsForHost(r *request) bool {
 // takeSlot is for a command that has been granted.
 func (p *Policy) takeSlot(r *request) {
 	h := &p.historyOf(r.Sandbox).slots
-	r.express = !p.slotIsFree(r)
+	r.express = r.express || !p.slotIsFree(r)
 	p.historyOf(r.Sandbox).cpu.commands++
 	h.holders = append(h.holders, r)
 	h.detachedUntil = r.grantedAt + p.settings.SlotTime
