@@ -3,10 +3,13 @@ package sandbox
 import (
 	_ "embed"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 //go:embed testdata/scribble.py
@@ -79,6 +82,35 @@ func TestAClonedFileIsLikeAnyOther(t *testing.T) {
 			}
 		}
 	}
+}
+
+// lazyfs shows two trees' equal files as one, and reads it through either.
+func TestACloneRefersOnlyToPacksOfItsOwnTree(t *testing.T) {
+	y := newYard(t)
+	parent := y.create(t, nil)
+	parent.sh("head -c 9M /dev/urandom >/large")
+	root := parent.snapshot()
+	sink := y.env.Scratch.NewWriter()
+	isNew := func(than snapshot.Root) func(pack.ID) bool {
+		return func(id pack.ID) bool { return !slices.Contains(than.Packs, id) }
+	}
+	moved, err := snapshot.NewRewriter(y.cfg.Chunks, sink, isNew(y.base)).Rewrite(t.Context(), root)
+	check(t, err)
+	y.env.Scratch.Retain(moved.Packs)
+	check(t, sink.Close())
+
+	b := y.start(t, root, Options{Child: true})
+	b.sh("stat /large")
+	y.start(t, moved, Options{Child: true}).sh("stat /large")
+	want := b.sh(writePage("/large", 7) + "md5sum /large")
+	saved := b.snapshot()
+	for _, id := range saved.Packs {
+		if isNew(root)(id) && !isNew(moved)(id) {
+			t.Errorf("it refers to pack %v of the other tree", id)
+		}
+	}
+	equal(t, b.Disks.main.HasClones(), true)
+	equal(t, y.start(t, saved, Options{Child: true}).sh("md5sum /large"), want)
 }
 
 // BenchmarkLargeFile times a child's first write of 4 KiB into an inherited file, its next snapshot, and a reading of the file.
