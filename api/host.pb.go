@@ -495,6 +495,8 @@ type HostBatch struct {
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// For Pause: as in BatchRequest.
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
+	// For Pause: it is for Yard.Hold, so the answer does not wait for the saves. A host of 0.2.0 waits for them.
+	Detached bool `protobuf:"varint,240,opt,name=detached,proto3" json:"detached,omitempty"`
 	// For Park: as in BatchRequest.
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
 	// For Resume: as in BatchRequest.
@@ -596,6 +598,13 @@ func (x *HostBatch) GetKey() string {
 func (x *HostBatch) GetHold() bool {
 	if x != nil {
 		return x.Hold
+	}
+	return false
+}
+
+func (x *HostBatch) GetDetached() bool {
+	if x != nil {
+		return x.Detached
 	}
 	return false
 }
@@ -997,14 +1006,15 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xe2\b\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xff\b\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
 	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x121\n" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
-	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
+	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x1b\n" +
+	"\bdetached\x18\xf0\x01 \x01(\bR\bdetached\x12\x18\n" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12 \n" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +

@@ -2980,7 +2980,7 @@ type BatchRequest struct {
 	// Off, as ending those is what Resume is for. Turn it on to get a sandbox ready for a client that has no say in either. It gains no
 	// speed. See journal/bugs/e2b-connect-ends-hold.md.
 	AsACall bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
-	// For Pause: it ends within this time, and saves small sandboxes first. Those that it has not saved are Unavailable. They run on,
+	// For Pause: it ends within this time, and saves whole groups of siblings, the smallest first. Those that it has not saved are Unavailable. They run on,
 	// unless their commit was on its way.
 	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// For Resume: a lost sandbox starts with its salvaged files and no processes, or is Invalid if it has none.
@@ -8826,7 +8826,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05beats\x18J \x01(\bR\x05beats\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
-	"\x03end\x18F \x01(\bR\x03end2\xc4\x12\n" +
+	"\x03end\x18F \x01(\bR\x03end2\x80\x13\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
 	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12:\n" +
@@ -8835,7 +8835,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"GetSandbox\x12\x17.forkyard.v1.GetRequest\x1a\x14.forkyard.v1.Sandbox\x12M\n" +
 	"\rListSandboxes\x12\x18.forkyard.v1.ListRequest\x1a\".forkyard.v1.ListSandboxesResponse\x12:\n" +
 	"\x06Update\x12\x1a.forkyard.v1.UpdateRequest\x1a\x14.forkyard.v1.Sandbox\x12;\n" +
-	"\x05Pause\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12<\n" +
+	"\x05Pause\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12:\n" +
+	"\x04Hold\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12<\n" +
 	"\x06Resume\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12=\n" +
 	"\aDestroy\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12:\n" +
 	"\x04Park\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12G\n" +
@@ -9151,105 +9152,107 @@ var file_api_yard_proto_depIdxs = []int32{
 	32,  // 126: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
 	35,  // 127: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
 	36,  // 128: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	36,  // 129: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	36,  // 130: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	36,  // 131: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	39,  // 132: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	40,  // 133: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	20,  // 134: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	32,  // 135: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	20,  // 136: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	25,  // 137: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	41,  // 138: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	20,  // 139: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	32,  // 140: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	27,  // 141: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	20,  // 142: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	44,  // 143: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	45,  // 144: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	46,  // 145: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	47,  // 146: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	20,  // 147: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	48,  // 148: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	20,  // 149: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	50,  // 150: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	56,  // 151: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	57,  // 152: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	20,  // 153: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	58,  // 154: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	60,  // 155: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	29,  // 156: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	52,  // 157: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	63,  // 158: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	74,  // 159: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	75,  // 160: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	76,  // 161: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	77,  // 162: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	19,  // 163: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	81,  // 164: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	83,  // 165: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	84,  // 166: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	85,  // 167: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	85,  // 168: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	85,  // 169: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	85,  // 170: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	85,  // 171: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	86,  // 172: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	90,  // 173: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	31,  // 174: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 175: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	23,  // 176: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
-	15,  // 177: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	33,  // 178: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	15,  // 179: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	37,  // 180: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	37,  // 181: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	37,  // 182: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	37,  // 183: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	17,  // 184: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	15,  // 185: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	17,  // 186: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	34,  // 187: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 188: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	26,  // 189: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	42,  // 190: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	69,  // 191: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	71,  // 192: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	28,  // 193: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 194: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	18,  // 195: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	18,  // 196: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	18,  // 197: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	18,  // 198: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	18,  // 199: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	49,  // 200: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 201: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	51,  // 202: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 203: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	37,  // 204: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 205: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	59,  // 206: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	61,  // 207: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 208: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	53,  // 209: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	66,  // 210: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	66,  // 211: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	62,  // 212: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	62,  // 213: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	62,  // 214: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	79,  // 215: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	82,  // 216: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	62,  // 217: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	62,  // 218: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	82,  // 219: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	88,  // 220: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	89,  // 221: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	62,  // 222: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	62,  // 223: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	62,  // 224: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	91,  // 225: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	174, // [174:226] is the sub-list for method output_type
-	122, // [122:174] is the sub-list for method input_type
+	36,  // 129: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	36,  // 130: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	36,  // 131: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	36,  // 132: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	39,  // 133: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	40,  // 134: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	20,  // 135: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	32,  // 136: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	20,  // 137: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	25,  // 138: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	41,  // 139: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	20,  // 140: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	32,  // 141: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	27,  // 142: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	20,  // 143: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	44,  // 144: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	45,  // 145: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	46,  // 146: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	47,  // 147: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	20,  // 148: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	48,  // 149: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	20,  // 150: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	50,  // 151: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	56,  // 152: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	57,  // 153: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	20,  // 154: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	58,  // 155: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	60,  // 156: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	29,  // 157: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	52,  // 158: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	63,  // 159: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	74,  // 160: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	75,  // 161: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	76,  // 162: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	77,  // 163: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	19,  // 164: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	81,  // 165: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	83,  // 166: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	84,  // 167: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	85,  // 168: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	85,  // 169: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	85,  // 170: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	85,  // 171: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	85,  // 172: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	86,  // 173: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	90,  // 174: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	31,  // 175: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 176: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	23,  // 177: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	15,  // 178: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	33,  // 179: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	15,  // 180: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	37,  // 181: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	37,  // 182: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	37,  // 183: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	37,  // 184: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	37,  // 185: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	17,  // 186: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	15,  // 187: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	17,  // 188: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	34,  // 189: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 190: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	26,  // 191: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	42,  // 192: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	69,  // 193: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	71,  // 194: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	28,  // 195: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 196: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	18,  // 197: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	18,  // 198: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	18,  // 199: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	18,  // 200: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	18,  // 201: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	49,  // 202: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 203: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	51,  // 204: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 205: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	37,  // 206: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 207: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	59,  // 208: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	61,  // 209: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 210: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	53,  // 211: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	66,  // 212: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	66,  // 213: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	62,  // 214: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	62,  // 215: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	62,  // 216: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	79,  // 217: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	82,  // 218: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	62,  // 219: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	62,  // 220: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	82,  // 221: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	88,  // 222: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	89,  // 223: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	62,  // 224: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	62,  // 225: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	62,  // 226: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	91,  // 227: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	175, // [175:228] is the sub-list for method output_type
+	122, // [122:175] is the sub-list for method input_type
 	122, // [122:122] is the sub-list for extension type_name
 	122, // [122:122] is the sub-list for extension extendee
 	0,   // [0:122] is the sub-list for field type_name

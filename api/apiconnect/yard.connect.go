@@ -60,6 +60,8 @@ const (
 	YardUpdateProcedure = "/forkyard.v1.Yard/Update"
 	// YardPauseProcedure is the fully-qualified name of the Yard's Pause RPC.
 	YardPauseProcedure = "/forkyard.v1.Yard/Pause"
+	// YardHoldProcedure is the fully-qualified name of the Yard's Hold RPC.
+	YardHoldProcedure = "/forkyard.v1.Yard/Hold"
 	// YardResumeProcedure is the fully-qualified name of the Yard's Resume RPC.
 	YardResumeProcedure = "/forkyard.v1.Yard/Resume"
 	// YardDestroyProcedure is the fully-qualified name of the Yard's Destroy RPC.
@@ -168,6 +170,9 @@ type YardClient interface {
 	Update(context.Context, *api.UpdateRequest) (*api.Sandbox, error)
 	// Pause saves sandboxes and takes them off their hosts.
 	Pause(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
+	// Hold begins a Pause with `hold`, and reports each sandbox once its host has taken that on. The hosts finish it with no caller,
+	// unless Resume calls it off. Nothing is saved by then: a Pause of the same sandboxes reports them as they are.
+	Hold(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
 	// Resume returns live sandboxes as they are, starts paused ones, and takes
 	// lost ones back to their last acknowledged state.
 	Resume(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
@@ -278,6 +283,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+YardPauseProcedure,
 			connect.WithSchema(yardMethods.ByName("Pause")),
+			connect.WithClientOptions(opts...),
+		),
+		hold: connect.NewClient[api.BatchRequest, api.Progress](
+			httpClient,
+			baseURL+YardHoldProcedure,
+			connect.WithSchema(yardMethods.ByName("Hold")),
 			connect.WithClientOptions(opts...),
 		),
 		resume: connect.NewClient[api.BatchRequest, api.Progress](
@@ -466,6 +477,7 @@ type yardClient struct {
 	listSandboxes   *connect.Client[api.ListRequest, api.ListSandboxesResponse]
 	update          *connect.Client[api.UpdateRequest, api.Sandbox]
 	pause           *connect.Client[api.BatchRequest, api.Progress]
+	hold            *connect.Client[api.BatchRequest, api.Progress]
 	resume          *connect.Client[api.BatchRequest, api.Progress]
 	destroy         *connect.Client[api.BatchRequest, api.Progress]
 	park            *connect.Client[api.BatchRequest, api.Progress]
@@ -550,6 +562,11 @@ func (c *yardClient) Update(ctx context.Context, req *api.UpdateRequest) (*api.S
 // Pause calls forkyard.v1.Yard.Pause.
 func (c *yardClient) Pause(ctx context.Context, req *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
 	return c.pause.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Hold calls forkyard.v1.Yard.Hold.
+func (c *yardClient) Hold(ctx context.Context, req *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
+	return c.hold.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Resume calls forkyard.v1.Yard.Resume.
@@ -801,6 +818,9 @@ type YardHandler interface {
 	Update(context.Context, *api.UpdateRequest) (*api.Sandbox, error)
 	// Pause saves sandboxes and takes them off their hosts.
 	Pause(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
+	// Hold begins a Pause with `hold`, and reports each sandbox once its host has taken that on. The hosts finish it with no caller,
+	// unless Resume calls it off. Nothing is saved by then: a Pause of the same sandboxes reports them as they are.
+	Hold(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
 	// Resume returns live sandboxes as they are, starts paused ones, and takes
 	// lost ones back to their last acknowledged state.
 	Resume(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
@@ -907,6 +927,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		YardPauseProcedure,
 		svc.Pause,
 		connect.WithSchema(yardMethods.ByName("Pause")),
+		connect.WithHandlerOptions(opts...),
+	)
+	yardHoldHandler := connect.NewServerStreamHandlerSimple(
+		YardHoldProcedure,
+		svc.Hold,
+		connect.WithSchema(yardMethods.ByName("Hold")),
 		connect.WithHandlerOptions(opts...),
 	)
 	yardResumeHandler := connect.NewServerStreamHandlerSimple(
@@ -1099,6 +1125,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardUpdateHandler.ServeHTTP(w, r)
 		case YardPauseProcedure:
 			yardPauseHandler.ServeHTTP(w, r)
+		case YardHoldProcedure:
+			yardHoldHandler.ServeHTTP(w, r)
 		case YardResumeProcedure:
 			yardResumeHandler.ServeHTTP(w, r)
 		case YardDestroyProcedure:
@@ -1192,6 +1220,10 @@ func (UnimplementedYardHandler) Update(context.Context, *api.UpdateRequest) (*ap
 
 func (UnimplementedYardHandler) Pause(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Pause is not implemented"))
+}
+
+func (UnimplementedYardHandler) Hold(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Hold is not implemented"))
 }
 
 func (UnimplementedYardHandler) Resume(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error {

@@ -54,6 +54,8 @@ type instance struct {
 	failedReads atomic.Int64
 	// unsaved says why its last periodic save failed, if it did.
 	unsaved atomic.Pointer[string]
+	// hold is set while the host owes it a pause that nobody waits for.
+	hold atomic.Pointer[pendingHold]
 
 	cutFollowers cutFollowers
 }

@@ -43,6 +43,8 @@ type pause struct {
 	hold bool
 	// alone says that no other pause is competing for the last of the host's room.
 	alone bool
+	// carriesOut, if set, is the hold that it is for. It leaves alone the sandboxes that no longer have that.
+	carriesOut *pendingHold
 	// awaitsStore is told of a group that has only so many bytes left to wait for.
 	awaitsStore func(bytes int64)
 	// lives has the times to live whose end it is for, if any.
@@ -51,7 +53,20 @@ type pause struct {
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseInTime(ctx, req, pause{key: req.Key, labels: req.Labels, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
+	how := pause{key: req.Key, labels: req.Labels, hold: req.Hold, displaces: req.Displaces, lives: req.Lives}
+	var outcomes []*api.Outcome
+	if req.Detached {
+		if err := h.mayUseRecords(ctx); err != nil {
+			return nil, err
+		}
+		outcomes, req.Ids = holds{h}.begin(req.Ids, how)
+	} else {
+		outcomes, req.Ids = holds{h}.follow(ctx, req.Ids)
+	}
+	if len(req.Ids) > 0 {
+		outcomes = append(outcomes, h.pauseInTime(ctx, req, how)...)
+	}
+	return &api.HostOutcomes{Outcomes: outcomes}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
@@ -83,7 +98,7 @@ func (h *Host) pauseAll(ctx context.Context, ids []string, how pause) []*api.Out
 func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcomes []*api.Outcome) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), pauseGroup) {
+	for _, ids := range ledger.ByFamily(ids, pauseGroup) {
 		all.Go(func() {
 			var group []*api.Outcome
 			err := take(ctx, h.pausing)
@@ -151,6 +166,9 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	saves := map[*box]*stopped{}
 	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {
+		if how.carriesOut != nil && b.pendingHold() != how.carriesOut {
+			continue
+		}
 		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
 			s := &stopped{box: b}
 			saves[b] = s

@@ -56,6 +56,7 @@ _POOLS = {
     "Guest/Input": "input",
     "Guest/Signal": "signal",
     "Yard/Pause": "stop",
+    "Yard/Hold": "stop",
     "Yard/Destroy": "stop",
 }
 #: No request of these waits for another's connection.

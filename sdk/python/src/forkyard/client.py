@@ -197,6 +197,16 @@ class AsyncClient(Uncopied):
             raise Invalid("a pause's deadline must be a number of seconds over zero")
         return await self._batch("Pause", ids, labels, on_progress, {"hold": hold}, deadline)
 
+    async def hold(
+        self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None
+    ) -> list[Outcome]:
+        """Begins `pause(hold=True)`, and returns once the hosts have taken that on, which waits for no save.
+
+        They finish it even if this process ends, unless `resume` calls it off. Until its turn a sandbox runs on, and is
+        not saved. To follow the saves, call `pause` for the same sandboxes.
+        """
+        return await self._batch("Hold", ids, labels, on_progress)
+
     async def resume(
         self,
         ids: Iterable[str] | None = None,
