@@ -38,7 +38,7 @@ func TestHostsFinishAHoldWithNoCaller(t *testing.T) {
 	for _, note := range []string{"running", "parked", "paused", "called-off", "destroyed"} {
 		boxes[note] = create(note)
 	}
-	boxes["forked"] = must(boxes["running"].Fork(ctx, 1))(t)[0]
+	boxes["forked"] = must(must(boxes["running"].Snapshot(ctx))(t).Fork(ctx, 1))(t)[0]
 	sh(t, boxes["forked"], "echo forked >/note")
 	check(t, boxes["parked"].Park(ctx))
 	check(t, boxes["paused"].Pause(ctx))
