@@ -33,6 +33,8 @@ type box struct {
 
 	// live is nil unless the sandbox is here. It is written under lock.
 	live atomic.Pointer[instance]
+	// hold is set while the host owes the sandbox a pause that nobody waits for. It outlasts a rollback.
+	hold atomic.Pointer[pendingHold]
 	// record is the latest that this host has seen, or nil. Guarded by lock.
 	record *ledger.Sandbox
 	// leftLog is guarded by lock too.
@@ -54,8 +56,6 @@ type instance struct {
 	failedReads atomic.Int64
 	// unsaved says why its last periodic save failed, if it did.
 	unsaved atomic.Pointer[string]
-	// hold is set while the host owes it a pause that nobody waits for.
-	hold atomic.Pointer[pendingHold]
 
 	cutFollowers cutFollowers
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -22,14 +24,6 @@ type pendingHold struct {
 	tried chan struct{}
 }
 
-// pendingHold may return nil.
-func (b *box) pendingHold() *pendingHold {
-	if in := b.live.Load(); in != nil {
-		return in.hold.Load()
-	}
-	return nil
-}
-
 // appliesTo is false if the call was a late try, or the sandbox has lost its labels.
 func (p *pendingHold) appliesTo(record *ledger.Sandbox) bool {
 	return !record.PausedBy(p.key) && record.Declines(ledger.Pausing, p.key, p.labels) == nil
@@ -38,45 +32,42 @@ func (p *pendingHold) appliesTo(record *ledger.Sandbox) bool {
 // begin takes on the pause of those that run here, and waits for nothing. It returns the others.
 func (h holds) begin(ids []string, how pause) (outcomes []*api.Outcome, others []string) {
 	how.carriesOut = &pendingHold{key: how.key, labels: how.labels, tried: make(chan struct{})}
-	var held []string
+	held := map[string]*box{}
 	for _, id := range ids {
-		in := h.running(id)
-		if in == nil || in.Err() != nil {
-			others = append(others, id)
-			continue
+		b := h.enterBox(id)
+		in := b.live.Load()
+		runs := in != nil && in.Err() == nil
+		if runs && b.hold.CompareAndSwap(nil, how.carriesOut) {
+			held[id] = b
+		} else {
+			h.leaveBox(b)
 		}
 		// Which of two holds is the later is not known without the record, so the second waits for its save.
-		if !in.hold.CompareAndSwap(nil, how.carriesOut) {
-			if pending := in.hold.Load(); pending == nil || pending.key != how.key {
-				others = append(others, id)
-				continue
-			}
+		if pending := b.hold.Load(); runs && pending != nil && pending.key == how.key {
+			outcomes = append(outcomes, &api.Outcome{Id: id, Generation: in.began.Generation, Host: h.config.Name})
 		} else {
-			held = append(held, id)
+			others = append(others, id)
 		}
-		outcomes = append(outcomes, &api.Outcome{Id: id, Generation: in.began.Generation, Host: h.config.Name})
 	}
-	go h.carryOut(held, how, h.attend(held))
+	if len(held) > 0 {
+		go h.carryOut(held, how)
+	}
 	return outcomes, others
 }
 
-// carryOut outlasts any outage of etcd or the store. It gives up on a sandbox only where a pause fails for good.
-func (h holds) carryOut(ids []string, how pause, done func()) {
-	defer done()
-	for first := true; first || len(ids) > 0 && sleep(h.life, leaveRetry); first = false {
-		outcomes := h.pauseAll(h.life, ids, how)
-		ids = nil
-		for _, outcome := range outcomes {
-			switch in := h.running(outcome.Id); {
-			case in == nil || in.hold.Load() != how.carriesOut:
-			case passes(outcome.Failure.GetKind()):
-				ids = append(ids, outcome.Id)
-			default:
-				in.hold.CompareAndSwap(how.carriesOut, nil)
-				if outcome.Failure != nil {
-					slog.Warn("a sandbox cannot be paused for its hold, and runs on", "sandbox", outcome.Id, "error", outcome.Failure.Message)
-				}
+// carryOut outlasts any outage of etcd or the store. It gives up on a sandbox only where a pause fails for good. It leaves the boxes.
+func (h holds) carryOut(held map[string]*box, how pause) {
+	for first := true; first || len(held) > 0 && sleep(h.life, leaveRetry); first = false {
+		for _, outcome := range h.pauseAll(h.life, slices.Collect(maps.Keys(held)), how) {
+			b, kind := held[outcome.Id], outcome.Failure.GetKind()
+			if passes(kind) && b.hold.Load() == how.carriesOut {
+				continue
 			}
+			if b.hold.CompareAndSwap(how.carriesOut, nil) && kind != 0 && b.live.Load() != nil {
+				slog.Warn("a sandbox cannot be paused for its hold, and runs on", "sandbox", b.id, "error", outcome.Failure.Message)
+			}
+			delete(held, b.id)
+			h.leaveBox(b)
 		}
 		if first {
 			close(how.carriesOut.tried)
@@ -87,18 +78,19 @@ func (h holds) carryOut(ids []string, how pause, done func()) {
 // follow is for an ordinary pause, which would otherwise queue behind all that holds have left to do. It waits for those
 // of ids that have a hold, and says that the saved ones have moved. It returns the others.
 func (h holds) follow(ctx context.Context, ids []string) (outcomes []*api.Outcome, others []string) {
-	held := map[string]bool{}
+	held := map[string]*box{}
+	h.mu.Lock()
 	for _, id := range ids {
-		in := h.running(id)
-		held[id] = in != nil && in.hold.Load() != nil
-	}
-	for _, id := range ids {
-		if in := h.running(id); in != nil {
-			in.awaitHold(ctx)
+		if b := h.boxes[id]; b != nil && b.hold.Load() != nil {
+			held[id] = b
 		}
 	}
+	h.mu.Unlock()
+	for _, b := range held {
+		b.awaitHold(ctx)
+	}
 	for _, id := range ids {
-		if held[id] && h.running(id) == nil {
+		if b := held[id]; b != nil && b.live.Load() == nil {
 			outcomes = append(outcomes, &api.Outcome{Id: id, Failure: failureOf(errMoved)})
 		} else {
 			others = append(others, id)
@@ -108,9 +100,9 @@ func (h holds) follow(ctx context.Context, ids []string) (outcomes []*api.Outcom
 }
 
 // awaitHold returns once the sandbox has left, or any hold has had its first try at it.
-func (in *instance) awaitHold(ctx context.Context) {
-	hold := in.hold.Load()
-	if hold == nil {
+func (b *box) awaitHold(ctx context.Context) {
+	in, hold := b.live.Load(), b.hold.Load()
+	if in == nil || hold == nil {
 		return
 	}
 	ended := make(chan struct{})
@@ -122,10 +114,11 @@ func (in *instance) awaitHold(ctx context.Context) {
 	}
 }
 
-// callOffLocked is for a resume. It spends the hold's key, so that no late try can begin that again (rule 14).
-func (h holds) callOffLocked(b *box, req *api.HostBatch) error {
-	hold := b.pendingHold()
-	if hold == nil || !req.Recover || b.record == nil || b.record.ResumedBy(req.Key) {
+// callOffLocked is for a resume, unless that is a late try. claimed says that this try has just claimed the sandbox.
+// It spends the hold's key, so that no late try can begin that again (rule 14).
+func (h holds) callOffLocked(b *box, req *api.HostBatch, claimed bool) error {
+	hold := b.hold.Load()
+	if hold == nil || !req.Recover || h.ownLocked(b) != nil || b.record.ResumedBy(req.Key) && !claimed {
 		return nil
 	}
 	err := h.updateLocked(b, func(next *ledger.Sandbox) (ledger.Commit, error) {
@@ -135,6 +128,6 @@ func (h holds) callOffLocked(b *box, req *api.HostBatch) error {
 	if err != nil && !errors.Is(err, ledger.ErrFull) { // then it does without the key
 		return err
 	}
-	b.live.Load().hold.CompareAndSwap(hold, nil)
+	b.hold.CompareAndSwap(hold, nil)
 	return nil
 }

@@ -197,7 +197,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.failLocked(b, in.LostMemory())
 				return errMoved // the gateway then finds it lost, and recovers it
 			}
-			if err := cmp.Or(holds{h}.callOffLocked(b, req), h.moveServicesLocked(b, req)); err != nil {
+			if err := cmp.Or(holds{h}.callOffLocked(b, req, tried), h.moveServicesLocked(b, req)); err != nil {
 				return err
 			}
 			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {

@@ -166,7 +166,7 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	saves := map[*box]*stopped{}
 	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {
-		if how.carriesOut != nil && b.pendingHold() != how.carriesOut {
+		if how.carriesOut != nil && b.hold.Load() != how.carriesOut {
 			continue
 		}
 		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since

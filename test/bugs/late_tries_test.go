@@ -200,6 +200,18 @@ var lateTries = map[string]func(*lateTry){
 		}
 		l.sparesSandbox(l.create())
 	},
+	"Hold": func(l *lateTry) {
+		box := l.create()
+		must(l.Hold(l.ctx, client.Batch{Labels: l.labels()}))(l.t)
+		check(l.t, box.Resume(l.ctx))
+		later := l.create()
+		l.arrive()
+		// This waits for whatever the late try has begun, and keeps any hold of that.
+		must(l.Pause(l.ctx, client.Batch{Labels: l.labels()}))(l.t)
+		if must(box.Get(l.ctx))(l.t).OnHold || must(later.Get(l.ctx))(l.t).OnHold {
+			l.t.Error("the late try has held a sandbox")
+		}
+	},
 	"Resume": func(l *lateTry) {
 		at := func(url string) map[string]*api.Service { return map[string]*api.Service{"s": {Url: url}} }
 		old := l.label(must(l.Create(l.ctx, "base", client.Options{Spec: &api.Spec{Services: at("http://first.invalid")}}))(l.t))

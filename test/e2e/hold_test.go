@@ -35,11 +35,13 @@ func TestHostsFinishAHoldWithNoCaller(t *testing.T) {
 		return box
 	}
 	boxes := map[string]*client.Sandbox{}
-	for _, note := range []string{"running", "parked", "paused", "called-off", "destroyed"} {
+	for _, note := range []string{"running", "parked", "paused", "rolled-back", "called-off", "destroyed"} {
 		boxes[note] = create(note)
 	}
 	boxes["forked"] = must(must(boxes["running"].Snapshot(ctx))(t).Fork(ctx, 1))(t)[0]
 	sh(t, boxes["forked"], "echo forked >/note")
+	earlier := must(boxes["rolled-back"].Snapshot(ctx))(t)
+	sh(t, boxes["rolled-back"], "echo later >/note")
 	check(t, boxes["parked"].Park(ctx))
 	check(t, boxes["paused"].Pause(ctx))
 	info := func(note string) *api.Sandbox { return must(boxes[note].Get(ctx))(t) }
@@ -52,7 +54,12 @@ func TestHostsFinishAHoldWithNoCaller(t *testing.T) {
 
 	denies.Store(true)
 	hold()
-	if outcomes := must(c.Hold(ctx, client.Batch{Sandboxes: []*client.Sandbox{boxes["running"], boxes["parked"], boxes["paused"], boxes["forked"], boxes["destroyed"]}}))(t); len(outcomes) != 5 {
+	held := []string{"running", "parked", "paused", "forked", "rolled-back"}
+	batch := client.Batch{Sandboxes: []*client.Sandbox{boxes["destroyed"]}}
+	for _, note := range held {
+		batch.Sandboxes = append(batch.Sandboxes, boxes[note])
+	}
+	if outcomes := must(c.Hold(ctx, batch))(t); len(outcomes) != 6 {
 		t.Fatalf("the hold has answered %v", outcomes)
 	}
 	if info("running").State != api.Sandbox_LIVE || !info("paused").OnHold {
@@ -60,10 +67,10 @@ func TestHostsFinishAHoldWithNoCaller(t *testing.T) {
 	}
 	check(t, boxes["called-off"].Resume(ctx))
 	check(t, boxes["destroyed"].Destroy(ctx))
+	check(t, boxes["rolled-back"].Rollback(ctx, earlier))
 	denies.Store(false)
 	hold() // a late try
 
-	held := []string{"running", "parked", "paused", "forked"}
 	for _, note := range held {
 		eventually(t, note+" is held", func() bool { return info(note).OnHold })
 	}
@@ -80,7 +87,7 @@ func TestHostsFinishAHoldWithNoCaller(t *testing.T) {
 	// A pause follows a hold's saves.
 	must(c.Resume(ctx, client.Batch{Labels: run}))(t)
 	must(c.Hold(ctx, client.Batch{Labels: run}))(t)
-	if outcomes := must(c.Pause(ctx, client.Batch{Labels: run}))(t); len(outcomes) != 5 {
+	if outcomes := must(c.Pause(ctx, client.Batch{Labels: run}))(t); len(outcomes) != 6 {
 		t.Errorf("the pause has answered %v", outcomes)
 	}
 	for _, note := range append(held, "called-off") {

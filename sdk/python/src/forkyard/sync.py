@@ -289,6 +289,7 @@ class Client(_Twin[AsyncClient]):
     create = _wrapping(AsyncClient.create, lambda self, sandbox: Sandbox(self, sandbox))
     close = _blocking(AsyncClient.close)
     pause = _blocking(AsyncClient.pause)
+    hold = _blocking(AsyncClient.hold)
     resume = _blocking(AsyncClient.resume)
     destroy = _blocking(AsyncClient.destroy)
     sandboxes = _blocking(AsyncClient.sandboxes)
