@@ -93,6 +93,8 @@ An *independent* check or review is one by a model that had not written what it 
 - [Periodic saves](periodic-saves.md)
 - [A silent storage node](silent-storage-node.md)
 - [A slow storage node](slow-storage-node.md)
+- [A cloud's limits on requests](request-limits.md)
+- [A short notice](short-notice.md)
 
 **Speed and scale**
 - [The gates on time, one by one](latency.md)
