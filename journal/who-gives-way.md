@@ -54,6 +54,8 @@ Being quick is not enough here, since a call that uses little CPU of its own can
 While the cores are busy, a command that gives way runs about half as fast as before in the worst case: three commands share each core, and the favoured ones have a quarter of the cores. Commands with `max_lost` never give way.
 
 ## Wrong guesses
+- That a command which has taken 75 ms is computing. In a resume of 200 one-core hosts, first answers waited for longer than that, and weights were changed 290,000 times for nothing.
+  A sandbox that has used little CPU now keeps its weight. The figures above are from before that change.
 - That admission by cores had doubled group wait since 0.2.0. [A profile of both builds](runs/cost-of-c8c979a7.md) found the same CPU in each, and the slow runs were the loop of evictions, which both builds have. The queue and the wait of forks were its symptoms.
 - Two runs with weights were three and five times slower, which looked like priority inversion. Their cores were partly idle, and the same settings were quick once the cluster was on tmpfs, so we put it down to other work on the machine's disk.
 - Our first comparison of weights showed nothing, since sandboxes that are graded without a pause soon count as long jobs, and were in the idle class in every variant.

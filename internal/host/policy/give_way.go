@@ -16,8 +16,10 @@ func (st *step) givingWay() map[ID]bool {
 	}
 	var slow []*request
 	for i := range st.sample.Sandboxes {
-		holders := st.history[st.sample.Sandboxes[i].ID].slots.holders
-		if len(holders) > 0 && st.sample.Now-holders[len(holders)-1].grantedAt >= st.settings.QuickTime {
+		id := st.sample.Sandboxes[i].ID
+		holders := st.history[id].slots.holders
+		// A command that has only waited for long takes nothing from others.
+		if len(holders) > 0 && st.sample.Now-holders[len(holders)-1].grantedAt >= st.settings.QuickTime && !st.isQuick(id) {
 			slow = append(slow, holders[0])
 		}
 	}
