@@ -43,6 +43,10 @@ With the daemon stopped in the same way, the unchanged test passed 8 of 8 times,
 turns the brake off and checks the last resort. We first kept the ceiling's own figure in `soft_limit_in_bytes`, which Linux 7.3
 accepts and ignores.
 
+**The guard can still be late.** In one run of CI, at a load of 170 to 350 and with up to 40% of the machine's CPU stolen, two fault tests saw a host at 545 and 561 MiB where 544 is the most allowed. No sandbox was harmed.
+The cause was not proved. The guard set its quota before it froze anything, and counted its sleep from after that. At that load, setting a quota took 14 ms at p99 and 30 at worst, in 240 tries, of the 50 that the guard allows for.
+It now freezes first, and counts its sleep from the reading. A guard that gets no core for longer than 50 ms is late all the same.
+
 ## A wrong turn
 The test first read `/dev/zero`, and still failed under 3, with no charge having failed. Freezing looks like a signal to a
 system call, and a read of `/dev/zero` then returns what it has. For a while the test read a regular file instead. That hid a
