@@ -154,30 +154,31 @@ type Runtime struct {
 	deny      []netip.Prefix
 }
 
-// poolSize is how many jails to keep ready: at least one group of siblings, unless the host is very small. Jails take
+// poolSize is how many jails to keep ready: at least one group of siblings, unless the host is very small, and at most several. Jails take
 // memory under the ceiling, and a sandbox alone beside them must still reach its own limit before it is frozen.
 // Disks are used again, so half as many do.
-func poolSize(ceiling uint64) int {
+func poolSize(ceiling uint64) (least, most int) {
 	const jailBytes = 512 << 10 // about 340 KiB on 32 cores
 	fitting := (freezeAbove - releaseBelow) * float64(ceiling) / jailBytes
-	return int(min(float64(max(8*runtime.NumCPU(), 16)), 96, fitting))
+	most = int(min(96, fitting))
+	return min(max(8*runtime.NumCPU(), 16), most), most
 }
 
 // NewRuntime kills whatever an earlier Runtime left beneath the ceiling, and starts a new one.
 func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	cfg.StreamMemory = cmp.Or(cfg.StreamMemory, 128<<20)
-	ready := poolSize(cfg.Ceiling.Ceiling())
+	ready, mostReady := poolSize(cfg.Ceiling.Ceiling())
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
 		Fenced: cfg.Fenced,
-		Pool:   ready,
+		Pool:   ready, MostReady: mostReady,
 		Notify: func(listener int) { go process.ServeNotices(listener) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	disks, err := disk.NewPool(disk.Config{
-		PlaceImageServer: cfg.PlaceImageServer,
+		PlaceImageServer: cfg.PlaceImageServer, MostReady: mostReady,
 
 		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(min(ready, 16), ready/2, 1),
 	})

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/reserve"
+
 	"github.com/forkyard/forkyard/internal/sandbox/disk/images"
 )
 
@@ -37,6 +39,7 @@ type upper struct {
 	shrunk    atomic.Bool
 	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
+	takenFrom *reserve.Reserve // by the disk that has it
 
 	served  *images.Image // nil unless its shape clones
 	cloning sync.Mutex

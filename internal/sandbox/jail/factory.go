@@ -21,6 +21,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
+	"github.com/forkyard/forkyard/internal/sandbox/reserve"
 )
 
 // Config configures a Factory.
@@ -32,6 +33,8 @@ type Config struct {
 	Fenced func() bool
 	// Pool is how many jails are kept ready.
 	Pool int
+	// MostReady is how far that may grow between bursts. See package reserve.
+	MostReady int
 	// Notify is given the seccomp listener of all jails, and must serve and
 	// close it. If it is nil, the calls that it would hear of just go through.
 	Notify func(listener int)
@@ -64,6 +67,8 @@ type Factory struct {
 	ready   chan *Jail
 	wanted  chan time.Time // for each jail that the pool lacks, when it was taken
 	low     chan struct{}  // see awaitLull
+	reserve *reserve.Reserve
+	lull    chan struct{} // the reserve may be filled
 	stop    context.CancelFunc
 	fillers sync.WaitGroup
 }
@@ -89,7 +94,10 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	}
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // never fails
-	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan time.Time, cfg.Pool)}
+	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), wanted: make(chan time.Time, cfg.Pool)}
+	// Those that were wanted before a lull may arrive after the reserve is full.
+	f.ready, f.lull = make(chan *Jail, cfg.MostReady+cfg.Pool+poolFillers), make(chan struct{}, 1)
+	f.reserve = reserve.New(cfg.MostReady, func() { offer(f.lull, struct{}{}) })
 	f.notify, f.low = cfg.Notify, make(chan struct{}, poolFillers)
 	f.quotas.wanted = map[*cgroup.Group]float64{}
 	// No group has the name of one that an earlier Factory made, and whose jail may still be closing.
@@ -114,6 +122,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	for range poolFillers {
 		f.fillers.Go(func() { f.fill(background) })
 	}
+	f.fillers.Go(func() { f.fillReserve(background) })
 	f.fillers.Go(func() { f.spares.Trim(background) })
 	return f, nil
 }
@@ -264,10 +273,10 @@ func (f *Factory) fill(ctx context.Context) {
 		}
 		j, err := f.build(ctx, nil)
 		if err == nil {
-			f.ready <- j
+			f.keep(j)
 			continue
 		}
-		f.wanted <- time.Time{}
+		offer(f.wanted, time.Time{})
 		select {
 		case <-time.After(time.Second):
 			slog.Warn("cannot refill the pool of jails", "err", err)
@@ -277,10 +286,44 @@ func (f *Factory) fill(ctx context.Context) {
 	}
 }
 
+// fillReserve leaves a failure to the next lull.
+func (f *Factory) fillReserve(ctx context.Context) {
+	for {
+		select {
+		case <-f.lull:
+		case <-ctx.Done():
+			return
+		}
+		for f.reserve.Size() > cap(f.wanted) && f.reserve.Wants(len(f.ready)+len(f.wanted)) {
+			j, err := f.build(ctx, nil)
+			if err != nil {
+				break
+			}
+			f.keep(j)
+		}
+	}
+}
+
+func (f *Factory) keep(j *Jail) {
+	if !offer(f.ready, j) {
+		j.Close()
+	}
+}
+
+// offer sends value, unless it would have to wait.
+func offer[T any](to chan<- T, value T) (sent bool) {
+	select {
+	case to <- value:
+		return true
+	default:
+		return false
+	}
+}
+
 // refillAfter is about how long a group of siblings takes to start and answer. See journal/overlapping-waits.md.
 const refillAfter = 100 * time.Millisecond
 
-func (f *Factory) isLow() bool { return len(f.ready) < cap(f.ready)/2 }
+func (f *Factory) isLow() bool { return len(f.ready) < cap(f.wanted)/2 }
 
 // awaitLull leaves the cores to a sandbox that has just taken a jail, unless the pool runs low.
 func (f *Factory) awaitLull(taken time.Time) {
@@ -297,12 +340,11 @@ func (f *Factory) awaitLull(taken time.Time) {
 func (f *Factory) take(ctx context.Context) (*Jail, error) {
 	select {
 	case j := <-f.ready:
-		f.wanted <- time.Now()
+		if len(f.ready) < cap(f.wanted) {
+			offer(f.wanted, time.Now())
+		}
 		if f.isLow() {
-			select {
-			case f.low <- struct{}{}:
-			default:
-			}
+			offer(f.low, struct{}{})
 		}
 		if j.locksCores || !hostTakesCores() {
 			return j, nil
