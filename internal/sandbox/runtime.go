@@ -148,6 +148,7 @@ type Runtime struct {
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
 	fetches  atomic.Int32 // under way, with their afterthoughts
+	starts   atomic.Int32 // under way
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed
