@@ -34,9 +34,9 @@ REQUESTS = {
 WAITS = {
     "store": r"^blob\.\S+ .* (cache|pack|save)\b|^(cache|pack)\.|^host\.\(\*Host\)\.witness |^lazyfs\.\(\*Attachment\)",
     "etcd": r"^(ledger|kv)\.(?!sleep).* (host|save)\b(?<!KeepRenewing)",
-    "other": r" wire mux$|^host\.take ",
+    "other waits": r" wire mux$|^host\.take ",
 }
-SHARES = "sandboxes", "Forkyard", "kernel", "sending", "disk", "stolen", *WAITS, "no request", "finished"
+SHARES = "sandboxes", "Forkyard", "kernel", "sending", "others", "disk", "stolen", *WAITS, "no request", "finished"
 
 
 @dataclass
@@ -76,25 +76,30 @@ def causes_of_waiting(hosts: list[Host], phase: Phase, end: float) -> dict[str, 
                     ("idle", "iowait"), look.time - 0.5, look.time + 0.5
                 )
     total = sum(idle.values())
-    return {cause: seconds / total for cause, seconds in idle.items()} if total else {"other": 1}
+    return {cause: seconds / total for cause, seconds in idle.items()} if total else {"other waits": 1}
 
 
 def seconds_of(host: Host, phase: Phase, end: float) -> dict[str, float]:
     """Divides the time of a host's cores, from the phase's beginning to end."""
     start, machine, until = phase.began, host.machine, min(end, phase.finish(host.name))
     busy, idle = (host.core_seconds(fields, start, until) for fields in (BUSY_FIELDS, ("idle", "iowait")))
-    tunnel = machine.grown(machine.names(r"other\..*"), start, until) / TICKS_A_SECOND
+
+    def share_of(programs: str) -> float:
+        ticks = machine.grown(machine.names(rf"other\.{programs}\.\d+\.ticks"), start, until)
+        return ticks / TICKS_A_SECOND * len(host.cores) / machine.cores
+
     disks_busy = machine.grown(machine.names(r"disk\..*\.busy_ms"), start, until) / 1000
     spent = {
         "sandboxes": host.cpu_seconds("sandboxes", start, until),
         "Forkyard": host.cpu_seconds("services", start, until),
-        "sending": tunnel * len(host.cores) / machine.cores,
+        "sending": share_of(machine.tunnel),
+        "others": share_of(".*") - share_of(machine.tunnel),
         "stolen": host.core_seconds(("stolen",), start, until),
         # The kernel counts a wait for a lazy file or page as one for the disk.
         "disk": min(host.core_seconds(("iowait",), start, until), disks_busy),
         "finished": (end - until) * len(host.cores),
     }
-    spent["kernel"] = max(0, busy - spent["sandboxes"] - spent["Forkyard"] - spent["sending"])
+    spent["kernel"] = max(0, busy - sum(spent[name] for name in ("sandboxes", "Forkyard", "sending", "others")))
     return spent | {"waiting": idle - spent["disk"]}
 
 
@@ -206,8 +211,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("machines", nargs="+", type=Path)
     parser.add_argument("--forkyard", default="forkyard", help="the program, which merges the drivers' reports")
+    parser.add_argument("--tunnel", default="", help="the machines' program that carries their network, if one does")
     args = parser.parse_args()
-    machines = [Machine(directory) for directory in args.machines]
+    machines = [Machine(directory, args.tunnel) for directory in args.machines]
     hosts, report = [host for m in machines for host in m.hosts()], merged_report(machines, args.forkyard)
     spans = (
         Phase(name, p["began"] / 1000, p["ended"] / 1000, p.get("hosts", {})) for name, p in report["phases"].items()

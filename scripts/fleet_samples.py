@@ -36,8 +36,8 @@ class Stacks:
 
 
 class Machine:
-    def __init__(self, directory: Path) -> None:
-        self.name, self.logs = directory.name, directory / "log"
+    def __init__(self, directory: Path, tunnel: str) -> None:
+        self.name, self.logs, self.tunnel = directory.name, directory / "log", re.escape(tunnel)
         self.roles, cores, self.kernel, self.processor = (directory / "machine").read_text().split()
         self.cores = int(cores)
         if not self.logs.exists():
