@@ -138,7 +138,6 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/devices
             - github.com/forkyard/forkyard/internal/sandbox/sockopt
             - github.com/forkyard/forkyard/internal/sandbox/tracee
-            - github.com/forkyard/forkyard/internal/sandbox/reserve
             - github.com/forkyard/forkyard/internal/sandbox/jail
         lazyfs:
           files: ["**/internal/sandbox/lazyfs/**", "!$test", "!**/*test/*.go"]
@@ -159,7 +158,6 @@ linters:
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/disk/images
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs
-            - github.com/forkyard/forkyard/internal/sandbox/reserve
         pager:
           files: ["**/internal/sandbox/pager/**", "!$test", "!**/*test/*.go"]
           list-mode: lax

@@ -148,38 +148,36 @@ type Runtime struct {
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
 	fetches  atomic.Int32 // under way, with their afterthoughts
-	starts   atomic.Int32 // under way
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed
 	deny      []netip.Prefix
 }
 
-// poolSize is how many jails to keep ready: at least one group of siblings, unless the host is very small, and at most several. Jails take
+// poolSize is how many jails to keep ready: at least one group of siblings, unless the host is very small. Jails take
 // memory under the ceiling, and a sandbox alone beside them must still reach its own limit before it is frozen.
 // Disks are used again, so half as many do.
-func poolSize(ceiling uint64) (least, most int) {
+func poolSize(ceiling uint64) int {
 	const jailBytes = 512 << 10 // about 340 KiB on 32 cores
 	fitting := (freezeAbove - releaseBelow) * float64(ceiling) / jailBytes
-	most = int(min(96, fitting))
-	return min(max(8*runtime.NumCPU(), 16), most), most
+	return int(min(float64(max(8*runtime.NumCPU(), 16)), 96, fitting))
 }
 
 // NewRuntime kills whatever an earlier Runtime left beneath the ceiling, and starts a new one.
 func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	cfg.StreamMemory = cmp.Or(cfg.StreamMemory, 128<<20)
-	ready, mostReady := poolSize(cfg.Ceiling.Ceiling())
+	ready := poolSize(cfg.Ceiling.Ceiling())
 	jails, err := jail.NewFactory(ctx, jail.Config{
 		Parent: cfg.Ceiling,
 		Fenced: cfg.Fenced,
-		Pool:   ready, MostReady: mostReady,
+		Pool:   ready,
 		Notify: func(listener int) { go process.ServeNotices(listener) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	disks, err := disk.NewPool(disk.Config{
-		PlaceImageServer: cfg.PlaceImageServer, MostReady: mostReady,
+		PlaceImageServer: cfg.PlaceImageServer,
 
 		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(min(ready, 16), ready/2, 1),
 	})

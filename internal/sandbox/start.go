@@ -3,7 +3,6 @@ package sandbox
 import (
 	"cmp"
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -74,8 +73,6 @@ func (rt *Runtime) open(ctx context.Context, root snapshot.Root) (manifest *snap
 
 func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
 	defer phase.Enter(ctx, phase.Restore)()
-	rt.starts.Add(1)
-	defer rt.starts.Add(-1)
 	opened := phase.Enter(ctx, phase.Fetch)
 	manifest, done, err := rt.open(ctx, root)
 	defer done()
@@ -199,9 +196,6 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	}
 	if !s.trial {
 		d.Lower().Expect(manifest.Usual)
-	}
-	// Siblings share one rehearsal. Each sandbox of a resumed batch would have its own, and no core is idle for it.
-	if !s.trial && (child || int(s.rt.starts.Load()) <= runtime.NumCPU()) {
 		d.Lower().Rehearse(manifest.WorkingSet)
 	}
 	s.mu.Lock()

@@ -296,7 +296,6 @@ func (d *Disk) Close() error {
 	}
 	failures().watch(d.upper.number, nil)
 	d.upper.giveUpClones()
-	d.upper.takenFrom.Return()
 	d.pool.discard(d.upper, d.overlay)
 	d.remember(new(layer))
 	d.upper = nil

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
-	"github.com/forkyard/forkyard/internal/sandbox/reserve"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -40,8 +39,6 @@ type Config struct {
 	Scratch *pack.Scratch
 	// Warm is the most upper layers of one size to keep ready. Zero means 32.
 	Warm int
-	// MostReady is how far that may grow between bursts. See package reserve.
-	MostReady int
 	// PlaceImageServer, if set, moves that process to where no limit on the sandboxes' memory applies to it.
 	PlaceImageServer func(pid int) error
 }
@@ -70,8 +67,7 @@ type stock struct {
 	ready    []*upper
 	filling  int // goroutines
 	want     int // grows with use, so that an odd size costs little
-	reserve  *reserve.Reserve
-	// trimming discards what is ready beyond want and the reserve. It is nil until a layer has been reused.
+	// trimming discards what is ready beyond want. It is nil until a layer has been reused.
 	trimming *time.Timer
 }
 
@@ -158,18 +154,12 @@ func (p *Pool) take(sh shape) (*upper, error) {
 		u, s.ready = s.ready[n-1], s.ready[:n-1]
 	}
 	s.want = min(s.want+2, p.config.Warm)
-	s.reserve.Take()
 	p.refillLocked(s)
 	p.mu.Unlock()
-	if u == nil {
-		var err error
-		if u, err = p.make(s); err != nil {
-			s.reserve.Return()
-			return nil, err
-		}
+	if u != nil {
+		return u, nil
 	}
-	u.takenFrom = s.reserve
-	return u, nil
+	return p.make(s)
 }
 
 func (p *Pool) make(s *stock) (*upper, error) {
@@ -195,11 +185,6 @@ func (p *Pool) stockLocked(sh shape) *stock {
 		p.stocks = slices.Delete(p.stocks, i, i+1)
 	} else {
 		s = &stock{shape: sh, template: sync.OnceValues(func() (*template, error) { return format(p.config.Dir, sh) })}
-		s.reserve = reserve.New(p.config.MostReady, func() {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.refillLocked(s)
-		})
 	}
 	if len(p.stocks) == maxStocks {
 		p.emptyLocked(p.stocks[0])
@@ -223,14 +208,8 @@ func (p *Pool) trimLocked(s *stock, keep int) {
 	s.ready = s.ready[:keep]
 }
 
-// lacksLocked reports whether to begin another layer now. A stock that has been emptied wants none.
-func (s *stock) lacksLocked() bool {
-	coming := len(s.ready) + s.filling
-	return coming < s.want || s.want > 0 && s.filling == 0 && s.reserve.Wants(coming)
-}
-
 func (p *Pool) refillLocked(s *stock) {
-	for s.lacksLocked() && s.filling < min(4, runtime.GOMAXPROCS(0)) {
+	for len(s.ready)+s.filling < s.want && s.filling < min(4, runtime.GOMAXPROCS(0)) {
 		s.filling++
 		p.background.Go(func() {
 			u, err := p.make(s)
@@ -272,7 +251,7 @@ func (p *Pool) discard(u *upper, overlay int) {
 func (p *Pool) reuse(u *upper) bool {
 	stockWithRoomLocked := func() *stock {
 		for _, s := range p.stocks {
-			if s.shape == u.template.shape && len(s.ready) < max(2*s.want, s.reserve.Size()) {
+			if s.shape == u.template.shape && len(s.ready) < 2*s.want {
 				return s
 			}
 		}
@@ -297,7 +276,7 @@ func (p *Pool) reuse(u *upper) bool {
 	s.trimming = time.AfterFunc(surplusLife, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.trimLocked(s, max(s.want, s.reserve.Size()))
+		p.trimLocked(s, s.want)
 	})
 	return true
 }

@@ -12,8 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forkyard/forkyard/internal/sandbox/reserve"
-
 	"github.com/forkyard/forkyard/internal/sandbox/disk/images"
 )
 
@@ -39,7 +37,6 @@ type upper struct {
 	shrunk    atomic.Bool
 	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
-	takenFrom *reserve.Reserve // by the disk that has it
 
 	served  *images.Image // nil unless its shape clones
 	cloning sync.Mutex

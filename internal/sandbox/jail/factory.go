@@ -21,7 +21,6 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
-	"github.com/forkyard/forkyard/internal/sandbox/reserve"
 )
 
 // Config configures a Factory.
@@ -33,8 +32,6 @@ type Config struct {
 	Fenced func() bool
 	// Pool is how many jails are kept ready.
 	Pool int
-	// MostReady is how far that may grow between bursts. See package reserve.
-	MostReady int
 	// Notify is given the seccomp listener of all jails, and must serve and
 	// close it. If it is nil, the calls that it would hear of just go through.
 	Notify func(listener int)
@@ -67,8 +64,6 @@ type Factory struct {
 	ready   chan *Jail
 	wanted  chan time.Time // for each jail that the pool lacks, when it was taken
 	low     chan struct{}  // see awaitLull
-	reserve *reserve.Reserve
-	lull    chan struct{} // the reserve may be filled
 	stop    context.CancelFunc
 	fillers sync.WaitGroup
 }
@@ -94,10 +89,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	}
 	var key [8]byte
 	_, _ = rand.Read(key[:]) // never fails
-	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), wanted: make(chan time.Time, cfg.Pool)}
-	// Those that were wanted before a lull may arrive after the reserve is full.
-	f.ready, f.lull = make(chan *Jail, cfg.MostReady+cfg.Pool+poolFillers), make(chan struct{}, 1)
-	f.reserve = reserve.New(cfg.MostReady, func() { offer(f.lull, struct{}{}) })
+	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan time.Time, cfg.Pool)}
 	f.notify, f.low = cfg.Notify, make(chan struct{}, poolFillers)
 	f.quotas.wanted = map[*cgroup.Group]float64{}
 	// No group has the name of one that an earlier Factory made, and whose jail may still be closing.
@@ -122,7 +114,6 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	for range poolFillers {
 		f.fillers.Go(func() { f.fill(background) })
 	}
-	f.fillers.Go(func() { f.fillReserve(background) })
 	f.fillers.Go(func() { f.spares.Trim(background) })
 	return f, nil
 }
@@ -273,10 +264,10 @@ func (f *Factory) fill(ctx context.Context) {
 		}
 		j, err := f.build(ctx, nil)
 		if err == nil {
-			f.keep(j)
+			f.ready <- j
 			continue
 		}
-		offer(f.wanted, time.Time{})
+		f.wanted <- time.Time{}
 		select {
 		case <-time.After(time.Second):
 			slog.Warn("cannot refill the pool of jails", "err", err)
@@ -286,44 +277,10 @@ func (f *Factory) fill(ctx context.Context) {
 	}
 }
 
-// fillReserve leaves a failure to the next lull.
-func (f *Factory) fillReserve(ctx context.Context) {
-	for {
-		select {
-		case <-f.lull:
-		case <-ctx.Done():
-			return
-		}
-		for f.reserve.Size() > cap(f.wanted) && f.reserve.Wants(len(f.ready)+len(f.wanted)) {
-			j, err := f.build(ctx, nil)
-			if err != nil {
-				break
-			}
-			f.keep(j)
-		}
-	}
-}
-
-func (f *Factory) keep(j *Jail) {
-	if !offer(f.ready, j) {
-		j.Close()
-	}
-}
-
-// offer sends value, unless it would have to wait.
-func offer[T any](to chan<- T, value T) (sent bool) {
-	select {
-	case to <- value:
-		return true
-	default:
-		return false
-	}
-}
-
 // refillAfter is about how long a group of siblings takes to start and answer. See journal/overlapping-waits.md.
 const refillAfter = 100 * time.Millisecond
 
-func (f *Factory) isLow() bool { return len(f.ready) < cap(f.wanted)/2 }
+func (f *Factory) isLow() bool { return len(f.ready) < cap(f.ready)/2 }
 
 // awaitLull leaves the cores to a sandbox that has just taken a jail, unless the pool runs low.
 func (f *Factory) awaitLull(taken time.Time) {
@@ -340,11 +297,12 @@ func (f *Factory) awaitLull(taken time.Time) {
 func (f *Factory) take(ctx context.Context) (*Jail, error) {
 	select {
 	case j := <-f.ready:
-		if len(f.ready) < cap(f.wanted) {
-			offer(f.wanted, time.Now())
-		}
+		f.wanted <- time.Now()
 		if f.isLow() {
-			offer(f.low, struct{}{})
+			select {
+			case f.low <- struct{}{}:
+			default:
+			}
 		}
 		if j.locksCores || !hostTakesCores() {
 			return j, nil

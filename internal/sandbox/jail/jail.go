@@ -90,8 +90,6 @@ type Jail struct {
 	network        *egress.Network
 	// locksCores is as its zygote's, or false.
 	locksCores bool
-	// started says that it counts as in use until it is closed.
-	started bool
 
 	life   context.Context // ends when the jail is killed
 	end    context.CancelFunc
@@ -101,13 +99,10 @@ type Jail struct {
 
 // Start returns a jail in which only init runs.
 func (f *Factory) Start(ctx context.Context, opts Options) (*Jail, error) {
-	f.reserve.Take()
 	j, err := f.takeFor(ctx, opts.Owner)
 	if err != nil {
-		f.reserve.Return()
 		return nil, err
 	}
-	j.started = true
 	f.starting.Store(j.firstID, nil)
 	defer f.starting.Delete(j.firstID)
 	if err := j.furnish(ctx, opts); err != nil {
@@ -271,9 +266,6 @@ func (j *Jail) killInit() (killed bool) {
 // Close kills the jail, waits until its processes are gone, and frees it.
 func (j *Jail) Close() {
 	j.closed.Do(func() {
-		if j.started {
-			j.factory.reserve.Return()
-		}
 		j.Kill()
 		if err := j.free(); err != nil {
 			// Its ids stay claimed, as something may still run under them.
