@@ -101,6 +101,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [How long a snapshot stops a sandbox: a missed gate](stopping.md)
 - [Cold starts: a missed gate](cold-start.md)
 - [What a start and a call cost](start-cost.md)
+- [Starts on a host of one core](starts-on-one-core.md)
 - [One policy](policy.md)
 - [Growth waits between commands](growth-waits.md)
 - [Turns on a host that is short of cores](turns-short-of-cores.md)
