@@ -86,8 +86,8 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		return
 	}
 	defer done()
-	if s.disk != nil && s.disk.Copying != nil {
-		defer s.disk.Copying()()
+	if disk := s.disk.Load(); disk != nil && disk.Copying != nil {
+		defer disk.Copying()()
 	}
 	f := &Frozen{stopper: newStopper(s), spares: tracedWithoutMapping(ino)}
 	defer f.Thaw()

@@ -123,7 +123,7 @@ type Sandbox struct {
 	calledOff sync.Map
 	filling   sync.Map   // the threads whose files are being filled, or just were
 	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
-	disk      *Disk
+	disk      atomic.Pointer[Disk]
 	mounted   atomic.Pointer[stubs.Disk] // see mountedDisk
 	// formerDevice is set in a family that began with stubs.FormerDevice.
 	formerDevice atomic.Bool

@@ -42,7 +42,7 @@ func ServeFill(tid int, ino uint64, data snapshot.Blob) bool {
 		return false
 	}
 	defer file.Close()
-	if !s.disk.Filler.IsPrepared(int(file.Fd())) {
+	if !s.disk.Load().Filler.IsPrepared(int(file.Fd())) {
 		return false
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -50,10 +50,10 @@ func ServeFill(tid int, ino uint64, data snapshot.Blob) bool {
 	go cancelWhenKilled(ctx, cancel, tid)
 	s.filling.Store(tid, file)
 	defer time.AfterFunc(freezeTimeout/2, func() { s.filling.CompareAndDelete(tid, file) })
-	if s.disk.Copying != nil {
-		defer s.disk.Copying()()
+	if s.disk.Load().Copying != nil {
+		defer s.disk.Load().Copying()()
 	}
-	err := s.disk.Filler.Fill(ctx, int(file.Fd()), data)
+	err := s.disk.Load().Filler.Fill(ctx, int(file.Fd()), data)
 	if err != nil && !errors.Is(err, unix.ENOSPC) && ctx.Err() == nil {
 		slog.Warn("a sparse file is copied up with its holes", "thread", tid, "error", err)
 	}
@@ -92,7 +92,7 @@ func (s *Sandbox) unpreparedFile(up CopyUp) *os.File {
 	// An ordinary copy that runs out of room leaves no trace, but one into a prepared file changes its mtime.
 	var disk unix.Statfs_t
 	fits := unix.Fstatfs(int(file.Fd()), &disk) == nil && disk.Bavail*uint64(disk.Bsize) > up.Size+up.Size/64
-	if !fits || s.disk.Filler.IsPrepared(int(file.Fd())) {
+	if !fits || s.disk.Load().Filler.IsPrepared(int(file.Fd())) {
 		_ = file.Close()
 		return nil
 	}
@@ -101,12 +101,12 @@ func (s *Sandbox) unpreparedFile(up CopyUp) *os.File {
 
 // prepareFill needs the sandbox to be stopped, so that nobody is copying the file.
 func (s *Sandbox) prepareFill(file *os.File) bool {
-	return s.disk.Filler.PrepareFill(int(file.Fd())) == nil && s.disk.Filler.IsPrepared(int(file.Fd()))
+	return s.disk.Load().Filler.PrepareFill(int(file.Fd())) == nil && s.disk.Load().Filler.IsPrepared(int(file.Fd()))
 }
 
 // fileBeingCopied finds the file by the arguments of the thread's call, or returns nil.
 func (s *Sandbox) fileBeingCopied(tid int, ino uint64) *os.File {
-	if s.disk == nil {
+	if s.disk.Load() == nil {
 		return nil
 	}
 	// The thread has just looked the path up, so this takes no time. But if the path has been changed since, a
