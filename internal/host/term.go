@@ -2,8 +2,10 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 const (
 	// extendAfter is how long after its last renewal a host turns to the store. By then the next is half a second late.
 	extendAfter = 3 * ledger.RenewInterval / 2
-	// keepEvery is how often it looks after its enrolment. A revocation may arrive after the suspicion has ended.
+	// keepEvery is how often it looks after its enrolment.
 	keepEvery = 20 * time.Second
 )
 
@@ -35,6 +37,8 @@ type term struct {
 	granted warden.Instant
 	// heard is when etcd or the store last answered.
 	heard warden.Instant
+	// wasLate is when the last renewal that was late succeeded.
+	wasLate warden.Instant
 }
 
 // lease is the term that a host may ask for now.
@@ -60,6 +64,14 @@ func (t *term) wantsExtension() bool {
 	return time.Duration(warden.Now()-t.granted) >= (lease-ledger.ShortTerm)/6
 }
 
+// wantsListing reports whether the folder may have changed since listed. Proofs and revocations come only of a late renewal, but a
+// revocation may be any time on its way. So listings, which cost a store far more than a read, grow rarer after each.
+func (t *term) wantsListing(listed, now warden.Instant) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Duration(now-listed) >= min(time.Duration(listed-t.wasLate), 30*keepEvery)
+}
+
 // beginTerm is for a host that sent its registration at sent.
 func (h *Host) beginTerm(sent warden.Instant, era uint64) error {
 	h.term.enrolment, h.term.alone = h.ledger.NewEnrolment(h.writer(), h.self.ID, era), make(chan struct{})
@@ -75,6 +87,9 @@ func (h *Host) beginTerm(sent warden.Instant, era uint64) error {
 func (h *Host) noteRenewal(sent warden.Instant) error {
 	h.term.note(sent)
 	h.term.mu.Lock()
+	if now := warden.Now(); time.Duration(now-h.term.renewed) >= extendAfter {
+		h.term.wasLate = now
+	}
 	h.term.renewed = max(h.term.renewed, sent)
 	h.term.mu.Unlock()
 	return h.given.Fence.Extend(sent, h.term.enrolment.Term())
@@ -109,29 +124,46 @@ func (h *Host) mayUseRecords(ctx context.Context) error {
 
 // keepEnrolled also clears what a suspicion has left in the store, as soon as etcd answers again.
 func (h *Host) keepEnrolled() {
-	var kept time.Time
-	recorded := h.self.Term
+	var (
+		due      time.Time
+		listed   warden.Instant // zero unless the last try has succeeded
+		failed   bool
+		recorded = h.self.Term
+	)
 	for wasAway := false; sleep(h.life, ledger.RenewInterval/4); {
 		away := h.withoutEtcd()
-		if wasAway && !away || recorded < h.config.lease() {
-			kept = time.Time{}
+		if wasAway && !away {
+			due, listed = time.Time{}, 0
 		}
-		if wasAway = away; time.Since(kept) < keepEvery || h.storeUnchecked.Load() {
+		wasAway = away
+		lengthens := recorded < h.config.lease() && !away // the level has been raised
+		if time.Now().Before(due) && (!lengthens || failed) || h.storeUnchecked.Load() {
 			continue
 		}
+		began := time.Now()
 		ctx, cancel := context.WithTimeout(h.life, keepEvery)
-		if lease := h.config.lease(); recorded < lease && !away { // the level has been raised
-			if rev, err := h.term.enrolment.RecordLease(ctx, h.self, lease); err == nil && h.witness(ctx, rev) == nil {
+		var err error
+		if lease := h.config.lease(); lengthens {
+			var rev int64
+			if rev, err = h.term.enrolment.RecordLease(ctx, h.self, lease); err == nil {
+				err = h.witness(ctx, rev)
+			}
+			if err == nil {
 				h.term.enrolment.Lengthen(lease)
-				recorded = lease
+				recorded, listed = lease, 0
 			}
 		}
-		err := h.term.enrolment.Keep(ctx, func(ctx context.Context) error { return h.ledger.Renew(ctx, h.self, h.reportedLoad()) })
-		if cancel(); err == nil {
-			kept = time.Now()
-		} else {
-			sleep(h.life, ledger.RenewInterval/2)
+		if now := warden.Now(); listed == 0 || h.term.wantsListing(listed, now) || h.term.enrolment.Reach(ctx) != nil {
+			listed = now
+			err = errors.Join(err, h.term.enrolment.Keep(ctx, func(ctx context.Context) error { return h.ledger.Renew(ctx, h.self, h.reportedLoad()) }))
 		}
+		cancel()
+		wait := keepEvery
+		if failed = err != nil; failed { // a store that is slow to fail is overloaded
+			wait = min(max(2*time.Since(began), ledger.RenewInterval/2), keepEvery/2)
+			wait, listed = wait/2+rand.N(wait), 0
+		}
+		due = time.Now().Add(wait)
 	}
 }
 
