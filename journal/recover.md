@@ -38,4 +38,15 @@ A wrong guess: we took any error but a fault for an answer. A live host hears of
 Being measured.
 
 ## How often trajectories replay alike
-Being measured.
+We ran seven of SWE-agent's published trajectories with its own tools, on marshmallow and pydicom, and then `recover(replay=True)`. We left out `submit`, and `pip install`, which needs a network.
+**All seven replayed alike,** in 74 commands. But they are of two tasks, and none runs a test suite. So we added commands that agents often use:
+
+| Command | |
+|---|---|
+| `grep -rn`, `find`, a script's output, pytest cut down to its count | alike |
+| **pytest as it is** | **diverged 9 times in 11,** as it prints how long it took |
+| `ls -l` of a new file, a minute later; `ps aux` | diverged |
+| Python printing an object's address, or a set of strings | diverged |
+
+So expect most rollouts that have run their tests to raise `Diverged`, unless the harness strips times inside the sandbox. The 1% bar holds only for deterministic ones.
+The next step is to let the caller say what counts as alike, such as the exit code alone. That needs the outputs, of which a handle now keeps only checksums.
