@@ -211,6 +211,9 @@ func (j *Jail) openPIDFD() error {
 // PID returns init's pid on the host.
 func (j *Jail) PID() int { return j.pid }
 
+// SpokeSince reports whether init may have sent anything that had not been read by then.
+func (j *Jail) SpokeSince(since time.Time) bool { return j.control.spokeSince(since) }
+
 // FirstID returns the host's uid and gid for the jail's root.
 func (j *Jail) FirstID() int { return j.firstID }
 
