@@ -51,6 +51,7 @@ type Client struct {
 
 	feeds       feeds
 	silentHosts silentHosts
+	surplus     surplus
 
 	acceptsInterrupted bool
 	uncheckedKeys      bool

@@ -96,6 +96,8 @@ type ending struct {
 }
 
 type history struct {
+	surplus *surplus
+
 	mu      sync.Mutex
 	calls   []*pastCall
 	endings []ending
@@ -129,20 +131,42 @@ func (h *history) begin(ctx context.Context, req change, target *api.Target, sen
 	}
 	c := &pastCall{req: req, send: send, key: target.Key, bytes: proto.Size(req), generation: target.Generation}
 	ctx, c.cancel = context.WithCancel(ctx)
+	if h.add(c) > allowance {
+		h.surplus.add(h, c)
+	}
+	return ctx, c
+}
+
+// add returns about how much memory the history then takes.
+func (h *history) add(c *pastCall) int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.heir != "" {
 		c.cancel()
-		return ctx, c
+		return 0
 	}
 	h.enter(c.generation)
 	c.after, c.began = h.latest, h.tick()
 	h.calls, h.bytes = append(h.calls, c), h.bytes+c.bytes
 	for h.bytes > mostCallBytes || len(h.calls) > mostCalls {
-		h.forgotten = max(h.forgotten, cmp.Or(h.calls[0].number, h.calls[0].after+1))
-		h.dropOldest()
+		h.forgetOldest()
 	}
-	return ctx, c
+	return h.bytes + len(h.calls)*callOverhead
+}
+
+// forgetThrough gives up the call that began then, and all that came before it.
+func (h *history) forgetThrough(began uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for len(h.calls) > 0 && h.calls[0].began <= began {
+		h.forgetOldest()
+	}
+	h.endings = slices.DeleteFunc(h.endings, func(e ending) bool { return e.at < began })
+}
+
+func (h *history) forgetOldest() {
+	h.forgotten = max(h.forgotten, cmp.Or(h.calls[0].number, h.calls[0].after+1))
+	h.dropOldest()
 }
 
 func (h *history) dropOldest() {

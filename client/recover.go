@@ -20,7 +20,7 @@ func diverged(format string, args ...any) error {
 }
 
 // WithoutRecovery has handles remember none of their calls, so that Recover is api.Invalid. It is off, as a trainer needs that when a
-// host dies. It saves up to 16 MiB for each handle. Turn it on in a server that makes calls for others. See journal/recover.md.
+// host dies. It saves up to 64 KiB a handle, and 256 MiB. Turn it on in a server that makes calls for others. See journal/recover.md.
 func WithoutRecovery() Option { return func(c *Client) { c.withoutRecovery = true } }
 
 // A LostCall is a call that changed a sandbox, or may have, and that its last acknowledged state lacks.

@@ -39,7 +39,7 @@ func (c *Client) Sandbox(id string) *Sandbox { return c.SandboxAt(id, 0) }
 func (c *Client) SandboxAt(id string, generation uint64) *Sandbox {
 	s := &Sandbox{ID: id, client: c, generation: generation}
 	if !c.withoutRecovery {
-		s.history = new(history)
+		s.history = &history{surplus: &c.surplus}
 	}
 	return s
 }

@@ -32,6 +32,8 @@ The prototype kept a list since the client's own last snapshot. But drains, peri
 A replay begins the calls in the order of their numbers, each after the endings that its caller had seen. So it also holds for commands in the background, input in pieces, and calls made side by side.
 The last calls that got no answer are not replayed. Their callers get an error and repeat them, which is one rule for reads, writes and commands. Where a call's place cannot be known, the replay is refused.
 
+A handle remembers at most 16 MiB. That alone would let a trainer with 32,000 handles hold 500 GB, so all that is beyond 64 KiB a handle shares 256 MiB, oldest out first.
+
 A wrong guess: we took any error but a fault for an answer. A live host hears of the tombstone before the client hears of the fork, so an open command ended as `NotFound`, and was both replayed and repeated.
 
 ## Under load

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"archive/tar"
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"syscall"
 	"testing"
@@ -40,6 +43,24 @@ func TestRecover(t *testing.T) {
 				t.Errorf("its log is %q", text)
 			}
 			box = heir
+		}
+	})
+
+	t.Run("ReplaysEveryPieceOfAnUpload", func(t *testing.T) {
+		box, data := create(t), make([]byte, 7<<20)
+		rand.Read(data)
+		check(t, box.Upload(ctx, "/file", bytes.NewReader(data), 0o644))
+		check(t, box.WriteArchive(ctx, client.Place{Path: "/tmp"}, func(add client.AddFunc) error {
+			return add(&tar.Header{Name: "entry", Mode: 0o644, Size: int64(len(data))}, bytes.NewReader(data))
+		}))
+		heir, lost, err := box.Recover(ctx, replay)
+		if check(t, err); len(lost) < 4 {
+			t.Errorf("it has lost only %v", lost)
+		}
+		for _, path := range []string{"/file", "/tmp/entry"} {
+			if !bytes.Equal(must(heir.Read(ctx, path))(t), data) {
+				t.Errorf("%s differs", path)
+			}
 		}
 	})
 

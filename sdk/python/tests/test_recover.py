@@ -120,6 +120,18 @@ async def test_calls_too_large_to_remember_refuse_a_replay(box):
         await box.recover(replay=True)
 
 
+async def test_handles_share_one_bound_on_what_they_remember(yard, box, labels, monkeypatch):
+    monkeypatch.setattr("forkyard._history._MOST_SURPLUS", 2 << 20)
+    older, newer = [await yard.create("base", labels=labels) for _ in range(2)]
+    await box.write("/small", "kept")
+    for uploader in older, newer:
+        await uploader.write("/large", bytes(1 << 20))
+    with pytest.raises(Diverged, match="too large"):
+        await older.recover(replay=True)
+    assert await (await newer.recover(replay=True)).read("/large") == bytes(1 << 20)
+    assert await (await box.recover(replay=True)).read("/small") == b"kept"
+
+
 async def test_an_open_call_ends_and_is_left_to_its_caller(box):
     await box.exec("printf a >>/log")
     begun = asyncio.Event()

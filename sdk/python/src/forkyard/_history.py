@@ -7,6 +7,7 @@ obstacle, and a gap in the numbers shows a call from elsewhere. See journal/reco
 from __future__ import annotations
 
 import itertools
+import weakref
 import zlib
 from collections import deque
 from dataclasses import dataclass, field
@@ -22,6 +23,8 @@ CHANGES = frozenset(
 )
 #: A handle forgets its oldest calls beyond these.
 _MOST_CALLS, _MOST_BYTES = 4096, 16 << 20
+#: Each handle may remember its allowance. Calls beyond that share the client's surplus.
+_ALLOWANCE, _MOST_SURPLUS, _CALL_OVERHEAD = 64 << 10, 256 << 20, 1 << 10
 _PAYLOADS = ("data", "tar", "stdin", "script")
 #: These leave a call's outcome unknown, or not to be trusted.
 _FAULTS = (Interrupted, SandboxLost, Unavailable)
@@ -93,10 +96,28 @@ class Losses:
         self.obstacle = self.obstacle or f"it has lost {what}"
 
 
+class Surplus:
+    """A client's latest calls that were beyond their allowances. It hears of no save, and keeps no handle alive."""
+
+    def __init__(self) -> None:
+        self._calls: deque[tuple[weakref.ref[History], int, int]] = deque()
+        self._bytes = 0
+
+    def add(self, history: History, call: Call) -> None:
+        self._calls.append((weakref.ref(history), call.began, size := call.size + _CALL_OVERHEAD))
+        self._bytes += size
+        while self._bytes > _MOST_SURPLUS:
+            owner, began, size = self._calls.popleft()
+            self._bytes -= size
+            if (alive := owner()) is not None:
+                alive.give_up_through(began)
+
+
 class History:
     """One handle's."""
 
-    def __init__(self) -> None:
+    def __init__(self, surplus: Surplus) -> None:
+        self._surplus = surplus
         self._calls: deque[Call] = deque()
         self._endings: deque[Ending] = deque()
         self._bytes = 0
@@ -109,9 +130,18 @@ class History:
         self._calls.append(call)
         self._bytes += call.size
         while self._bytes > _MOST_BYTES or len(self._calls) > _MOST_CALLS:
+            self.give_up_through(self._calls[0].began)
+        if self._bytes + len(self._calls) * _CALL_OVERHEAD > _ALLOWANCE:
+            self._surplus.add(self, call)
+        return call
+
+    def give_up_through(self, began: int) -> None:
+        """Forgets the call that began then and all before it, though no save may have them."""
+        while self._calls and self._calls[0].began <= began:
             oldest = self._drop_oldest()
             self._forgotten = max(self._forgotten, oldest.number or oldest.after + 1)
-        return call
+        while self._endings and self._endings[0].at < began:
+            self._endings.popleft()
 
     def note_answer(self, call: Call, answer: Message) -> None:
         call.generation = int(answer.get("generation", 0))

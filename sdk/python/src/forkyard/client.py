@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from . import _copy, _wire
+from ._history import Surplus
 from ._keys import derived_key, key_or_new
 from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
@@ -67,6 +68,7 @@ class AsyncClient(Uncopied):
     def _use(self, transport: Transport) -> None:
         self._transport = transport
         self._run_labels: dict[str, str] = {}
+        self._surplus = Surplus()
         # One handle for each sandbox, so that a resume reaches everyone who holds it.
         self._sandboxes: weakref.WeakValueDictionary[str, AsyncSandbox] = weakref.WeakValueDictionary()
 

@@ -90,7 +90,7 @@ class AsyncSandbox(Uncopied):
         self.lost_calls: list[LostCall] = []
         self._client = client
         self._transport = client._transport
-        self._history, self._recovery = History(), Recovery()
+        self._history, self._recovery = History(client._surplus), Recovery()
         # The generation whose loss a call has raised, and a later one that waits for that.
         self._lost = 0
         self._offered = 0
