@@ -101,6 +101,8 @@ type Host struct {
 	// unstored bounds the bytes of the groups that have given up their turn at pausing, and wait for the store.
 	unstored *semaphore.Weighted
 	stuck    stuckStarts
+	// loading bounds the batches whose packs are being fetched.
+	loading chan struct{}
 	// moving counts the sandboxes of the pauses and resumes that are under way.
 	moving atomic.Int64
 	// resuming bounds the sandboxes of batches that have been claimed and not yet started.
@@ -160,7 +162,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		pausing: make(chan struct{}, 3+given.Cores/8),
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
-	h.stuck = make(stuckStarts, stuckShare*cap(h.working))
+	h.stuck, h.loading = make(stuckStarts, stuckShare*cap(h.working)), make(chan struct{}, loadingAtOnce)
 	h.resuming, h.unstored = semaphore.NewWeighted(4*int64(cap(h.working))), semaphore.NewWeighted(mostUnstored)
 	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"), h.ledger.ClusterID())
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))

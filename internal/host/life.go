@@ -118,7 +118,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	records := claimable(req)
 	if h.unfit(req.Elsewhere) == nil {
 		reachable, done := h.whileFit(true)
-		loadBatch(ctx, reachable, h.chunks, records)
+		loadBatch(ctx, reachable, h.chunks, h.loading, h.stuck, records)
 		done()
 	}
 

@@ -10,7 +10,8 @@ import (
 )
 
 // A start's turn shares out the cores. Starts that wait for one slow storage node use none, and would soon have all the turns.
-// So such a start gives its turn up, and goes on without one. See journal/slow-storage-node.md.
+// So such a start gives its turn up, and goes on without one. It keeps it if the store is busy for all reads alike.
+// See journal/slow-storage-node.md.
 const (
 	// stuckAfter is how long a read of one of its packs must have taken.
 	stuckAfter = stall.Tolerated
@@ -34,7 +35,7 @@ func (room stuckStarts) watch(chunks *cache.Cache, leave func(), records ...*led
 			return
 		}
 		for _, r := range records {
-			if chunks.Overdue(r.Root.Packs, stuckAfter) && room.enter() {
+			if chunks.Overdue(r.Root.Packs, stuckAfter) && chunks.StoreWaits().Outage() > 0 && room.enter() {
 				leave()
 				leave = func() { <-room }
 				return

@@ -30,9 +30,12 @@ func wholePacks(records []*ledger.Sandbox) []pack.ID {
 	return slices.Collect(maps.Keys(packs))
 }
 
+// loadingAtOnce is how many batches fetch their packs at a time. If all did, a busy store would finish none until late.
+const loadingAtOnce = 3
+
 // loadBatch waits for those of a batch's wholePacks that its processes need, until ctx or reachable ends.
 // Others may be a stranger's packages, which many batches share and few read. Whoever needs one that has failed tries again.
-func loadBatch(ctx, reachable context.Context, chunks *cache.Cache, records []*ledger.Sandbox) {
+func loadBatch(ctx, reachable context.Context, chunks *cache.Cache, turns chan struct{}, stuck stuckStarts, records []*ledger.Sandbox) {
 	if len(wholePacks(records)) == 0 {
 		return
 	}
@@ -40,6 +43,10 @@ func loadBatch(ctx, reachable context.Context, chunks *cache.Cache, records []*l
 	ctx, cancel := context.WithCancel(blob.Optional(ctx))
 	defer cancel()
 	defer context.AfterFunc(reachable, cancel)()
+	if take(ctx, turns) != nil {
+		return
+	}
+	defer stuck.watch(chunks, func() { <-turns }, records...)()
 	packs := map[pack.ID]bool{}
 	load := func() error {
 		return chunks.LoadWhole(ctx, slices.DeleteFunc(slices.Collect(maps.Keys(packs)), pack.ID.IsShared))
