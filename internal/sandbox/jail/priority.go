@@ -91,10 +91,10 @@ func (j *Jail) applyPriorityLocked() {
 		weight /= loweredShare
 	}
 	var err error
-	if s.applied != unsettled && max(s.applied, priority) == Normal { // this is frequent, and setting a quota visits every group
+	if s.applied != unsettled && max(s.applied, priority) <= Lowered { // this is frequent, and setting a quota visits every group
 		err = j.group.SetCPUWeight(weight)
 	} else {
-		err = errors.Join(j.group.SetCPUIdle(priority >= Lowered, weight), j.factory.quotas.set(j.group, cores))
+		err = errors.Join(j.group.SetCPUIdle(priority >= Background, weight), j.factory.quotas.set(j.group, cores))
 	}
 	s.applied, s.appliedFactor = priority, factor
 	if err != nil {
