@@ -29,3 +29,5 @@ One sandbox gets at most 256 MiB, and all together three quarters of the cache, 
 In the profile, 18% of the resume's CPU went to putting those pages into the page cache, which a full host must then free again, at the cost of files in use. So they are now written directly.
 That shows no gain above, where memory is plentiful, and it has not been timed on a full host. Nor has the second change: a host makes up to three reads of the store for each core at once, and at least 32.
 A quarter of them may be large. Eight reads of 4 MiB at a time would need about 10 s for a full host's 7 GiB, if each takes Ceph 40 ms.
+
+At full size, in one calm run each on different VMs, the 16 slowest rollouts waited 1,594 ms for the store at 16a5dea9 and 206 ms at 0c206651, which has the fetch but neither later change. Resuming all took 8.6 and 9.5 s, and pausing 17.0 and 13.5.

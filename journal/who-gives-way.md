@@ -14,7 +14,7 @@ one grading used 0.87 s of CPU and waited 2.0 s for cores.
 | **Express slots,** half as many again, for sandboxes whose commands have lately used under 25 ms of CPU each | Kept. A sandbox that has just started or has rested qualifies. |
 | Express commands that prove slow take the next ordinary slot, so that the express slots stay open | Taken out before it was committed. In the policy's simulation it starved a call for ten minutes, as express commands kept taking the ordinary slots. |
 | **A tenth of the CPU weight** after 75 ms, except for those furthest behind, up to a quarter of the cores | Kept |
-| The kernel's idle class in place of a low weight (branch `branches-idle-class`) | Quicker for short calls, by the table below. But a command there can be starved outright while its timers run, and it would lose its lead over [long jobs](long-jobs.md). |
+| The kernel's idle class in place of a low weight (the commit "jail: commands that give way run in the kernel's idle class") | Quicker for short calls, by the table below. But a command there can be starved outright while its timers run, and it would lose its lead over [long jobs](long-jobs.md). |
 
 ## Figures
 All are single runs on four cores of a busy VM, with the cluster on tmpfs.
@@ -49,6 +49,19 @@ The whole queue must now also be 4 s long, at the rate at which waiting commands
 
 **Quick calls waited for offloads,** and so for the disk. A sandbox's first command on a host, and those of one that has lately had eight quick ones, now take an express slot in place of that wait, until memory reaches its last mark.
 Being quick is not enough here, since a call that uses little CPU of its own can still bring back all its offloaded pages.
+
+## At full size
+One calm run each, of one seed with Ceph and probes, on different VMs. 0c206651 has express slots and weights among many other changes, and not the three above.
+
+| | 16a5dea9 | 0c206651 | Bar |
+|---|---|---|---|
+| Group wait p99, s | 10.6 | 5.8 | |
+| The 16 slowest: in the queue; waiting for cores, ms | 426; 1,348 | 142; 500 | |
+| Resume p99, ms: resident; parked; cold | 135; 1,520; 2,243 | 130; 705; 452 | 50; 50; 150 |
+| Fork 16 p99, ms | 2,092 | 852 | 200 |
+
+**All four bars on latency are missed.** The peak uses 30 of the 32 cores, so every step of a start waits for one, and the medians of a parked resume (82 ms) and of a fork (120) are mostly that.
+We have not found what delays one parked resume in a hundred by 0.7 s. The next step is to sample the daemon's goroutines during such a wake at full size. A run of 0c206651 with 2,302 core-seconds stolen waited 71 s, half of it for forks.
 
 ## Costs
 While the cores are busy, a command that gives way runs about half as fast as before in the worst case: three commands share each core, and the favoured ones have a quarter of the cores. Commands with `max_lost` never give way.
