@@ -43,3 +43,22 @@ The slice's calm store does not show this, and its gain was not measured.
 | Giving the policy only the active sandboxes, and totals for the others | The policy's candidates for parks and offloads are just the idle ones. Its pass over cached samples makes no system call and takes 0.5 µs for each, so fewer passes were enough. |
 | Ticks on a fixed grid with an offset for each | A program with a period of 50 ms would then be charged wrongly. The ticks are a random walk, as before. |
 | Looking at a command's threads only once it is 200 ms old | `max_lost` would miss that much at the start of each command. |
+
+## Results
+These are single runs of `scripts/slice.py --hosts 1 --perf`, with 846 sandboxes, on a busy machine. The programs' own CPU time shows how much that varied.
+
+| | 16a5dea9 | The active set and the tick | And the cheaper reads | Bar |
+|---|---|---|---|---|
+| The core with all idle | 25.9% | 4.2% | 4.0% | 3% |
+| The core in the hold | 63% | 45% | 43% | |
+| A call, ms | 17.0 | 17.5 | 12.4 | 10 |
+| of which the programs and init | 6.5 | about 8.8 | 6.2 | |
+| of which polling | 5.0 | 2.5 | 1.1 | |
+
+**Both bars were missed.**
+- What is left of the idle core hardly depends on the sandboxes. Go's scheduler takes a quarter of it, for 20 wake-ups a second, and the governor's one step a second takes a quarter. No other loop has a tenth.
+  The first two seconds of the phase still have the end of the hold, and the other 13 had about 3% by the profile. A slower tick on an idle host would meet the bar, but would delay the first look at the next command.
+- The programs take 6.2 ms of a call's 10. Of our 6.2, the answers to `exec` take 1.1, the call's own path 1.3, Go's runtime 1.0, and files 0.9. So no one change closes the gap.
+- A host that is starting sandboxes is not at rest. In a resume on 200 real hosts, the governor still had 17% of the daemon's CPU and the meter 8%. By reading, a waiting request makes the governor sample the whole host at every tick, which is the next thing to change.
+
+**A wrong guess.** The shared ticks were at first kept across changes of the clock, so a test on a set clock slept until a tick that a real one had drawn, 27 years later.

@@ -38,3 +38,32 @@ A trial that is left out does not read the pages that a restore copies. So it wo
 `TestShapes` pauses siblings after one has passed. It changes a parked sibling's files from outside in five ways, which leaves the saved processes as they were, and each is tried.
 The fixes of DSK-1, DSK-3 and ST-3 were taken out again, and each bug's program was run in a sibling of one that had passed. All three were refused, with `permission denied` from `mmap`, `opening /data/out: not a directory`, and `making process 76`.
 The same three programs stay in that test, which fails if one of them is not tried.
+
+## Results
+These are single runs of `scripts/slice.py --hosts 1 --perf`, with 846 sandboxes, on a busy machine. The second also has [the cure of polling](idle-cost.md), and a kill that needs no freezer.
+
+| A pause of all | 16a5dea9 | With shapes |
+|---|---|---|
+| Seconds | 77.6 | 33.0 |
+| CPU for each sandbox, ms | 74.0 | 30.7 |
+| of which polling, by the profile | 10.3 | 1.0 |
+| of which the freezer | 3.2 | none for a sandbox that is not tried |
+| of which taking the shape | | 1.1 |
+
+So shapes alone save about 31 ms, by subtraction. The trials that are left cost about a tenth of what all did.
+
+**The bar of 30 s was missed.** The core was busy for only 79% of the 33 s, and we did not find out what it waited for in the rest.
+Of the 31 ms, the tracer's capture takes 4.7, hashing and compressing pages about 5, unmounting the disk 2.0, comparing written pages 1.4, and Go's runtime 3.8.
+
+## The alternative: a trial in a reused jail
+3e069bf2 keeps a family's jail, init and disk, and restores only the processes of each later sibling. That is the least that such a trial can cost, and it is not sound, as every sibling is tried on the first one's files.
+We paused 16 forks of a Python with a heap of 1 MiB in one process, three times each way in turn. The machine was heavily loaded, so only the ratios mean much.
+
+| CPU of the daemon, lazyfs and the jails, ms for each pause | | | |
+|---|---|---|---|
+| Every capture tried | 108 | 101 | 100 |
+| Every capture tried in a reused jail | 76 | 57 | 72 |
+| Each shape tried once | 48 | 45 | 52 |
+
+The reused jail costs 1.3 to 1.6 times what shapes do, and shapes only come near the bar. So 99d5398b took it out again. It was not run on the slice.
+It might still serve the captures that have no shape, if it were given each one's own tree.
