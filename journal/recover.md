@@ -37,7 +37,19 @@ A handle remembers at most 16 MiB. That alone would let a trainer with 32,000 ha
 A wrong guess: we took any error but a fault for an answer. A live host hears of the tombstone before the client hears of the fork, so an open command ended as `NotFound`, and was both replayed and repeated.
 
 ## Under load
-Being measured.
+One run of 17,525 calls in 1,243 rollouts, on four cores of a busy machine. The client had one policy for all scenes: recover with a replay on the notice, or on `SandboxLost` or `Interrupted`.
+No answer was wrong, and no rollout was spoilt. Its commands are deterministic.
+
+| Scene | Rollouts hit | Usable again, p50 and p99 | Others' calls, p99 |
+|---|---|---|---|
+| No fault | | | 0.74 s |
+| A host dies | 49 | 2.7 s, 3.3 s | 5.0 s |
+| A host is cut off for 25 s | 83 | 2.4 s, 3.6 s | 7.9 s |
+| A host is frozen for 25 s | 78 | 3.5 s, 5.3 s | |
+| etcd and the store are away; all hosts are frozen; all are cut off, each for 25 s | 357; 254; 442 | | |
+
+The dead host's rollouts had caught up after 9.8 s at the median. Their replays took the others' cores, which misses the bar of 1.5 times a calm run's p99.
+So replays now get a quarter of a host's cores while anything else runs there (`policy/replays.go`). That has not been measured under this load.
 
 ## How often trajectories replay alike
 We ran seven of SWE-agent's published trajectories with its own tools, on marshmallow and pydicom, and then `recover(replay=True)`. We left out `submit`, and `pip install`, which needs a network.
