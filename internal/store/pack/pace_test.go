@@ -38,3 +38,45 @@ func TestAWriterThatKeepsPaceLeavesTheKernelLittleToWrite(t *testing.T) {
 		t.Errorf("%d KiB have yet to be written", dirty>>10)
 	}
 }
+
+func TestWritersShareOneLeadOverTheDisk(t *testing.T) {
+	const most, writers = 8 << 20, 6
+	scratch, err := OpenScratch(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	scratch.LimitLead(most)
+	data := make([]byte, 64<<10)
+	rand.Read(data)
+	var all []*ScratchWriter
+	dirty := 0
+	for range writers {
+		w := scratch.NewWriter()
+		all = append(all, w)
+		var last Location
+		for range most / 2 / len(data) {
+			if last, err = w.Add(t.Context(), chunk.Hash{}, data); err != nil {
+				t.Fatal(err)
+			}
+		}
+		file, err := os.Open(scratch.Path(last.Pack))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		var pages unix.Cachestat_t
+		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
+			t.Fatal(err)
+		}
+		dirty += int(pages.Dirty) * os.Getpagesize()
+	}
+	if dirty > most+writers*flushBytes {
+		t.Errorf("%d KiB have yet to be written", dirty>>10)
+	}
+	for _, w := range all {
+		w.Close()
+	}
+	if scratch.lead.total != 0 || len(scratch.lead.packs) != 0 {
+		t.Errorf("packs that are gone still count for %d bytes", scratch.lead.total)
+	}
+}
