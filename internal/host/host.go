@@ -231,16 +231,10 @@ const captureShare = 8
 // As much again, up to mostStreamMemory, is for commands' input and output.
 const mostStreamMemory = 256 << 20
 
-// mostLead is what saves may leave the kernel to write at once, on a disk that has the store and probably etcd too.
-const mostLead = 512 << 20
-
 func (h *Host) open(given *warden.Daemon) (err error) {
 	h.scratch, err = pack.OpenScratch(scratchDir(h.config))
 	if err != nil {
 		return err
-	}
-	if !blob.Replicated(h.config.Store) {
-		h.scratch.LimitLead(mostLead)
 	}
 	h.scratch.SpillTo(spillStore{uploadLedger{h}})
 	if h.chunks, err = openCache(h.life, h.config, h.scratch); err != nil {

@@ -38,7 +38,6 @@ type Scratch struct {
 	dir            string
 	spare, reserve atomic.Uint64
 	sweeper        pagecache.Sweeper
-	lead           lead
 
 	inMemory                sync.Map // ID to *os.File
 	memoryBytes, mostMemory atomic.Int64
@@ -161,7 +160,6 @@ func (s *Scratch) Release(ids []ID) {
 	}
 	for id, size := range unused {
 		s.unstage(id)
-		s.lead.forget(id)
 		if file, ok := s.inMemory.LoadAndDelete(id); ok {
 			_ = file.(*os.File).Close()
 			if _, spilled := s.spilled.LoadAndDelete(id); !spilled {
@@ -303,19 +301,10 @@ func (w *ScratchWriter) write(ctx context.Context, l *openPack, data []byte) err
 		}
 	}
 	_, err := l.file.Write(data)
-	w.scratch.lead.add(l.id, len(data))
-	if at := int(l.size); at/flushBytes != (at+len(data))/flushBytes {
-		w.pace(l)
+	if at := int(l.size); w.keepsPace && at/flushBytes != (at+len(data))/flushBytes {
+		pagecache.Flush(int(l.file.Fd()))
 	}
 	return err
-}
-
-// pace waits for the disk to have a locked openPack, unless it may be left behind.
-func (w *ScratchWriter) pace(l *openPack) {
-	if w.keepsPace || w.scratch.lead.isSpent() {
-		pagecache.Flush(int(l.file.Fd()))
-		w.scratch.lead.forget(l.id)
-	}
 }
 
 func (s *Scratch) writeToMemory(file *os.File, data []byte) (err error) {
@@ -374,7 +363,9 @@ func (w *ScratchWriter) closePack(l *openPack) error {
 	if l.file == nil {
 		return nil
 	}
-	w.pace(l)
+	if w.keepsPace {
+		pagecache.Flush(int(l.file.Fd()))
+	}
 	err := l.file.Close()
 	l.file = nil
 	w.scratch.count(l.id, uint64(l.size))
