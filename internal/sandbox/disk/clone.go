@@ -24,12 +24,12 @@ var errNotCloned = errors.New("ext4 has not laid the file out as a clone needs")
 
 // clone gives the upper file at a path, which nobody else uses, the contents of its original. Those are data.
 // After an error it may have any contents.
-func (d *Disk) clone(ctx context.Context, u *upper, path string, file int, data snapshot.Blob) error {
+func (d *Disk) clone(ctx context.Context, u *upper, path string, file int, data snapshot.Blob, openOriginal func() (int, error)) error {
 	data, err := d.inOwnPacks(ctx, path, data)
 	if err != nil {
 		return err
 	}
-	original, err := d.openOriginal(file, data.Size())
+	original, err := openOriginal()
 	if err != nil {
 		return fmt.Errorf("open the original: %w", err)
 	}

@@ -159,6 +159,7 @@ func (d *Disk) mount(users *os.File, topBit bool) error {
 		return err
 	}
 	d.rootTime = st.Ctim
+	d.pool.temporaries.watch(d.upper)
 	d.numbers = d.upper.steer(d.tree.MaxIno())
 	return nil
 }

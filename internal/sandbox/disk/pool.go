@@ -45,15 +45,16 @@ type Config struct {
 
 // Pool makes disks. It keeps empty upper layers ready, since each takes milliseconds.
 type Pool struct {
-	mounts     mountPoints
-	filler     int // an empty tmpfs, which is a layer of every disk
-	config     Config
-	workers    chan struct{} // goroutines that captures may add to their own
-	deep       sync.Mutex    // held while scanning below shallowDepth, to bound open descriptors
-	discarding chan struct{} // unmounts under way, each of which takes a thread
-	background sync.WaitGroup
-	reads      *readLog
-	images     imageServer
+	mounts      mountPoints
+	filler      int // an empty tmpfs, which is a layer of every disk
+	config      Config
+	workers     chan struct{} // goroutines that captures may add to their own
+	deep        sync.Mutex    // held while scanning below shallowDepth, to bound open descriptors
+	discarding  chan struct{} // unmounts under way, each of which takes a thread
+	background  sync.WaitGroup
+	reads       *readLog
+	temporaries *temporaries
+	images      imageServer
 
 	mu     sync.Mutex
 	stocks []*stock // least recently used first
@@ -99,12 +100,13 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, fmt.Errorf("disk: %w", err)
 	}
 	return &Pool{
-		filler:     filler,
-		mounts:     mounts,
-		config:     config,
-		reads:      newReadLog(),
-		workers:    make(chan struct{}, runtime.GOMAXPROCS(0)),
-		discarding: make(chan struct{}, 8),
+		filler:      filler,
+		mounts:      mounts,
+		config:      config,
+		reads:       newReadLog(),
+		temporaries: newTemporaries(),
+		workers:     make(chan struct{}, runtime.GOMAXPROCS(0)),
+		discarding:  make(chan struct{}, 8),
 	}, nil
 }
 
@@ -131,6 +133,7 @@ func (p *Pool) Close() error {
 	p.mu.Unlock()
 	p.background.Wait()
 	p.reads.close()
+	_ = p.temporaries.events.Close() // it may have been already
 	p.images.close()
 	if !again {
 		p.mounts.release(p.filler)

@@ -17,8 +17,8 @@ import (
 )
 
 // Overlayfs copies a file up in pieces of 1 MiB, holes and all, unless a piece starts in a hole. So we copy the data
-// of a sparse file ourselves, or clone that of a large one, and lazyfs then tells overlayfs that there is none. This needs the file's attributes to
-// have been copied up already. Its upper file then has a name, and nobody sees its contents until the copy-up ends.
+// of a sparse file ourselves, or clone that of a large one, and lazyfs then tells overlayfs that there is none. This is for a file whose attributes
+// have been copied up already. Its upper file then has a name, and nobody sees its contents until the copy-up ends. See temporary.go for others.
 
 // fillPatience bounds each read of a fill. The waiting thread cannot be killed, so if the store is down, it had better wait in a copy of its own.
 const fillPatience = 30 * time.Second
@@ -98,16 +98,17 @@ func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 	}
 	defer upper.Close()
 	path, _ := os.Readlink(fdPath(file)) // it is only a hint
-	if err = d.cloneOrCopy(ctx, path, upper, data); err != nil {
+	original := func() (int, error) { return d.openOriginal(int(upper.Fd()), data.Size()) }
+	if err = d.cloneOrCopy(ctx, path, upper, data, original); err != nil {
 		_ = punch(upper, st.Size) // that only gives the room back
 	}
 	return errors.Join(err, unix.UtimesNano(fdPath(found), []unix.Timespec{st.Atim, st.Mtim}))
 }
 
-func (d *Disk) cloneOrCopy(ctx context.Context, path string, to *os.File, data snapshot.Blob) error {
+func (d *Disk) cloneOrCopy(ctx context.Context, path string, to *os.File, data snapshot.Blob, openOriginal func() (int, error)) error {
 	// The layer is not used again while we have a file of it open.
 	if u := d.current(); u != nil && u.served != nil && snapshot.IsWorthCloning(data.Size(), data.DataBytes()) {
-		err := d.clone(ctx, u, path, int(to.Fd()), data)
+		err := d.clone(ctx, u, path, int(to.Fd()), data, openOriginal)
 		if err == nil {
 			return nil
 		}

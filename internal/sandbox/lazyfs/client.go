@@ -32,6 +32,8 @@ type Client struct {
 	onUsage    atomic.Pointer[func(procstat.Usage) []byte]
 	rehearsing errgroup.Group
 
+	onTemporaryFill atomic.Pointer[func(int, uint64, string, snapshot.Blob) unix.Errno]
+
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 
 	mu     sync.Mutex

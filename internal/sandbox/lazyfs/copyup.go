@@ -38,6 +38,8 @@ type Fill struct {
 	TID  int
 	Ino  uint64
 	Data []byte // a snapshot.Blob
+	// Original, if set, is the file's name in the mounts. The thread has then passed over the data, and holds no lock of ours.
+	Original string
 }
 
 // isWorthFilling picks files that are mostly holes, or large. One with several names has its copy in overlayfs's index.
@@ -79,7 +81,9 @@ func (c *Client) OnFill(fill func(tid int, ino uint64, data snapshot.Blob) bool)
 
 func (c *Client) fill(e Upcall) {
 	var data snapshot.Blob
-	if fill := c.onFill.Load(); fill != nil && data.Unmarshal(e.Fill.Data) == nil && (*fill)(e.Fill.TID, e.Fill.Ino, data) {
+	if e.Fill.Original != "" {
+		c.fillTemporary(e)
+	} else if fill := c.onFill.Load(); fill != nil && data.Unmarshal(e.Fill.Data) == nil && (*fill)(e.Fill.TID, e.Fill.Ino, data) {
 		c.judge(e, unix.ENXIO)
 	} else {
 		c.judge(e, 0)
@@ -172,15 +176,22 @@ func (fs *filesystem) noteTry(req *fuse.InHeader) (bare bool, restarts int) {
 // beginCopy is called for the first seek of a copy-up.
 func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 	var fill *Fill
-	var sparse bool
+	var sparse, skips bool
 	bare, restarts := fs.noteTry(req)
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
+		if skips = !bare && restarts == 0 && fs.maySkipData(req, e); skips {
+			return nil
+		}
 		// Overlayfs, unlike the client, changes the mtime of a bare file as it copies the data.
 		if sparse = needsFill(req, e); sparse || bare {
 			fill = &Fill{TID: int(req.Pid), Ino: e.Ino, Data: e.Data.Marshal()}
 		}
 		return nil
 	})
+	if status.Ok() && skips {
+		fs.noteSkipped(req)
+		return fuse.Status(unix.ENXIO)
+	}
 	if status.Ok() && (fill != nil || restarts >= leastRestarts) {
 		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse, Seeking: true, Restarts: restarts})
 	}

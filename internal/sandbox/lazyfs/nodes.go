@@ -30,6 +30,7 @@ type filesystem struct {
 	byName   map[string]*attachment
 	large    map[*node]*usage
 	tries    map[try]int
+	skipped  map[try]bool    // see skip.go
 	watched  map[uint64]bool // by node id
 	bare     []uint64        // the same, oldest first
 	closed   list.List       // of *attachment, oldest first
@@ -111,6 +112,7 @@ func newFilesystem(s *server, v volume) *filesystem {
 		large:         make(map[*node]*usage),
 		watched:       make(map[uint64]bool),
 		tries:         make(map[try]int),
+		skipped:       make(map[try]bool),
 		byName:        make(map[string]*attachment),
 	}
 	fs.addEmptyLocked() // nobody else has it yet

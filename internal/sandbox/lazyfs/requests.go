@@ -222,6 +222,9 @@ func (fs *filesystem) GetXAttr(_ <-chan struct{}, req *fuse.InHeader, name strin
 }
 
 func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	if status := fs.fillSkipped(req); !status.Ok() {
+		return 0, status
+	}
 	call := callOf(req.Pid)
 	if !slices.Contains(listingCalls, call.nr) {
 		fs.noteCopy(req, call)

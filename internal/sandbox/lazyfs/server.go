@@ -29,6 +29,8 @@ type server struct {
 	clientID atomic.Int64 // the client's pid
 	proxyID  atomic.Int64 // see Client.AddProxy
 
+	fillsTemporaries atomic.Bool // see skip.go
+
 	lastToken atomic.Uint64
 	verdicts  sync.Map // of chan unix.Errno, by token
 	// Pieces are warmed a few at a time: those that a program is on its way to, the rest, and those of small files.
