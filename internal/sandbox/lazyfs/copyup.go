@@ -123,12 +123,19 @@ func (c *controller) Judged(v Verdict, _ *struct{}) error {
 	return nil
 }
 
+// copyPiece is how much overlayfs copies after each seek.
+const copyPiece = 1 << 20
+
+// isDense reports whether a file's holes are too few to be worth a seek.
+func isDense(e *snapshot.Entry) bool {
+	return e.Data.Size()-e.Data.DataBytes() < min(copyPiece, e.Data.DataBytes())
+}
+
 // seekForCopy is called for a seek to a file's first data. It returns OK if the seek is to get its usual answer.
 //
 // Overlayfs seeks before each piece that it copies, and the kernel locks the original for each seek, so the copies of
 // siblings would take turns. Once a seek has failed, overlayfs copies the rest without seeking.
 func (fs *filesystem) seekForCopy(req *fuse.InHeader) fuse.Status {
-	const piece = 1 << 20
 	c := callOf(req.Pid)
 	if !slices.Contains(copyingCalls, c.nr) {
 		return fuse.OK
@@ -140,8 +147,7 @@ func (fs *filesystem) seekForCopy(req *fuse.InHeader) fuse.Status {
 	}
 	var dense bool
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
-		holes := e.Data.Size() - e.Data.DataBytes()
-		dense = holes < min(piece, e.Data.DataBytes())
+		dense = isDense(e)
 		return nil
 	})
 	if status.Ok() && dense {

@@ -37,7 +37,8 @@ func (c *Client) fillTemporary(e Upcall) {
 
 // maySkipData is for a file that is not bare. Overlayfs would hold the size of the copy against a thread's limit.
 func (fs *filesystem) maySkipData(req *fuse.InHeader, e *snapshot.Entry) bool {
-	return fs.fillsTemporaries.Load() && isWorthFilling(e) && !fs.isClient(req.Pid) && !isOverLimit(req, e)
+	seeksOften := e.Data.Size() > copyPiece && !isDense(e) // as a database's log would
+	return fs.fillsTemporaries.Load() && (seeksOften || isWorthFilling(e)) && !fs.isClient(req.Pid) && !isOverLimit(req, e)
 }
 
 func (fs *filesystem) noteSkipped(req *fuse.InHeader) {
