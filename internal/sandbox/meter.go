@@ -104,6 +104,7 @@ func (g *reading) measure(status *health.Status, all waiters) (used time.Duratio
 	r, now := s.current(), time.Now()
 	since, conditions := g.at, status.Since(g.status)
 	conditions.Store.Waiting, conditions.Disk.Waiting = all.store, all.disk
+	conditions.FileHeld = s.rt.cfg.Files.HoldsAFile()
 	same := r == g.run
 	if !same {
 		g.run, g.threads = r, threadWatch{}

@@ -33,6 +33,7 @@ type Client struct {
 	rehearsing errgroup.Group
 
 	onTemporaryFill atomic.Pointer[func(int, uint64, string, snapshot.Blob) unix.Errno]
+	holding         atomic.Int64 // see HoldsAFile
 
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -83,7 +84,11 @@ func (c *Client) fill(e Upcall) {
 	var data snapshot.Blob
 	if e.Fill.Original != "" {
 		c.fillTemporary(e)
-	} else if fill := c.onFill.Load(); fill != nil && data.Unmarshal(e.Fill.Data) == nil && (*fill)(e.Fill.TID, e.Fill.Ino, data) {
+		return
+	}
+	c.holding.Add(1)
+	defer c.holding.Add(-1)
+	if fill := c.onFill.Load(); fill != nil && data.Unmarshal(e.Fill.Data) == nil && (*fill)(e.Fill.TID, e.Fill.Ino, data) {
 		c.judge(e, unix.ENXIO)
 	} else {
 		c.judge(e, 0)
@@ -106,7 +111,13 @@ func (c *Client) OnCopyUp(handle func(up CopyUp, answer func(unix.Errno))) {
 }
 
 func (c *Client) copyUp(e Upcall) {
+	var holding atomic.Int64
+	if e.CopyUp.Seeking {
+		holding.Store(1)
+		c.holding.Add(1)
+	}
 	answer := func(errno unix.Errno) {
+		c.holding.Add(-holding.Swap(0))
 		c.rpc.Go("Control.Judged", Verdict{e.Token, errno}, &struct{}{}, nil) // fails only if the server is gone
 	}
 	if handle := c.onCopyUp.Load(); handle != nil {
@@ -115,6 +126,9 @@ func (c *Client) copyUp(e Upcall) {
 		answer(0)
 	}
 }
+
+// HoldsAFile reports whether a thread waits for a handler while it has the lock of an original, which all sandboxes share.
+func (c *Client) HoldsAFile() bool { return c.holding.Load() > 0 }
 
 func (c *controller) Judged(v Verdict, _ *struct{}) error {
 	if verdict, ok := c.verdicts.LoadAndDelete(v.Token); ok {

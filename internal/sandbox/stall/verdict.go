@@ -116,6 +116,8 @@ func (p Part) beyondOwn(elapsed time.Duration, threads int) time.Duration {
 type Conditions struct {
 	Outage      Outage
 	Store, Disk Part
+	// FileHeld says that the daemon is keeping a thread waiting that has the lock of an inherited file.
+	FileHeld bool
 }
 
 // A Verdict says what a sandbox has lost between two looks.
@@ -160,7 +162,10 @@ func Judge(l Look, c Conditions) (v Verdict) {
 		v.Late, v.Reason = c.Store.beyondOwn(l.Elapsed, l.Loading()), SlowStore
 	case l.Threads[ForSharedFile] > 0 && l.Threads[ForFile] == 0:
 		v.Waited, v.Cause = unanswered(answer), Host
-		v.Late, v.Reason = min(l.Unbroken, l.Elapsed), SharedFile
+		// Otherwise the lock goes from sibling to sibling as fast as they get cores, and a want of those is no fault.
+		if c.FileHeld || c.Store.Slow || l.Unbroken >= BusyFilesSilence {
+			v.Late, v.Reason = min(l.Unbroken, l.Elapsed), SharedFile
+		}
 	case c.Disk.Slow && l.Writing() > 0 && (!c.Store.Busy || l.Loading() == 0):
 		v.Waited, v.Cause = max(c.Disk.beyondOwn(l.Elapsed, l.Writing()), 0), Host
 		v.Late, v.Reason = l.Elapsed-c.Disk.Work, SlowDisk // sharing a disk that is fast enough is like sharing cores

@@ -54,6 +54,10 @@ func TestTheRule(t *testing.T) {
 		"a lazyfs that is short of cores": {look: reader, want: by{Host: lasts}},
 		"its own first write":             {look: Look{Threads: threads{ForFile: 1, ForSharedFile: 1}, Unbroken: lasts}, want: by{Host: lasts}},
 		"a stranger's first write":        {look: Look{Threads: threads{ForSharedFile: 1}, Unbroken: lasts}, want: by{Host: lasts}, behind: true},
+		"a stranger's fill": {
+			look: Look{Threads: threads{ForSharedFile: 1}, Unbroken: second}, host: Conditions{FileHeld: true}, want: by{Host: lasts}, behind: true,
+		},
+		"siblings that need a core to pass a lock on": {look: Look{Threads: threads{ForSharedFile: 1}, Unbroken: second}, want: by{Host: lasts}},
 		"a disk that it keeps busy": {
 			look: Look{Threads: threads{ForDisk: 1}}, host: Conditions{Disk: Part{Slow: true, Work: second, Waiting: 1}},
 		},
