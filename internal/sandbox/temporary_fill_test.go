@@ -26,8 +26,8 @@ func (f hookedFiller) FillTemporary(ctx context.Context, thread int, path, origi
 func TestAFirstWriteToASparseOrLargeFile(t *testing.T) {
 	y := newYard(t)
 	parent := y.create(t, nil)
-	parent.sh("head -c 9M /dev/urandom >/large; head -c 1M /dev/urandom >/sparse; truncate -s 40M /sparse; chmod 4750 /large /sparse")
-	const write, show = ": 1<>/large 2<>/sparse", "sha256sum /large /sparse; stat -c '%s %a %y' /large /sparse"
+	parent.sh("head -c 9M /dev/urandom >/large; head -c 1M /dev/urandom >/sparse; truncate -s 40M /sparse; chmod 4750 /large /sparse; ln /sparse /link")
+	const write, show = ": 1<>/large 2<>/sparse", "sha256sum /large /sparse /link; stat -c '%s %a %y %h' /large /link"
 	want, saved := parent.sh(show), parent.snapshot()
 	fork := func(t *testing.T, before func() error) box {
 		b := y.start(t, saved, Options{Child: true})
