@@ -32,7 +32,7 @@ The machine's load was 120 to 290, and other tests shared those cores. The build
 
 **The second fix.** Clones sent every large file through the fill, and so through the gate and two tries under the lock.
 - An ordinary copy is announced at its `listxattr`, which holds no shared lock, and not at its seek ([real-tasks.md](../real-tasks.md#guarding-first-writes)). That ends UC-9.
-- For a large file, or one with a MiB of holes, lazyfs answers the seek with `ENXIO` at once. Overlayfs then copies nothing into its unnamed file, and lists the original's attributes. The daemon fills or clones that file meanwhile (`lazyfs/skip.go`, `disk/temporary.go`).
+- For a large file, or one with a MiB of holes and at most 32 of data, lazyfs answers the seek with `ENXIO` at once. Overlayfs then copies nothing into its unnamed file, and lists the original's attributes. The daemon fills or clones that file meanwhile (`lazyfs/skip.go`, `disk/temporary.go`).
   fanotify on the overlay's work directory gives its handle, and the thread that opened it. The sandbox is not stopped, and `/proc` is searched once where it was three times.
 - If that fill fails, so does the `listxattr`, and overlayfs drops the copy. So no failure can leave zeros. The error is `EINTR`, which a stub repeats, and the second try takes the old way.
 

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/store/pagecache"
@@ -144,7 +143,6 @@ func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) er
 
 // copyWindow copies size bytes from the first data after from, and returns where that was.
 func (d *Disk) copyWindow(ctx context.Context, to *os.File, data snapshot.Blob, from, size int64) (int64, error) {
-	const readers = 8
 	ctx, cancel := context.WithTimeout(ctx, fillPatience)
 	defer cancel()
 	chunks := d.pool.config.Chunks
@@ -156,42 +154,10 @@ func (d *Disk) copyWindow(ctx context.Context, to *os.File, data snapshot.Blob, 
 	if err != nil {
 		return 0, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readers)
-	for _, batch := range inPieces(ranges) {
-		group.Go(func() error {
-			piece := pieces.Get().(*[pieceSize]byte)
-			defer pieces.Put(piece)
-			excerpt := snapshot.Excerpt{Blob: data, Selection: snapshot.Select(batch)}
-			rest := piece[:excerpt.Size()]
-			if _, err := excerpt.ReadAt(ctx, chunks, rest, 0); err != nil {
-				return err
-			}
-			for _, r := range batch {
-				if _, err := to.WriteAt(rest[:r.Length], r.Offset); err != nil {
-					return err
-				}
-				rest = rest[r.Length:]
-			}
-			return nil
-		})
-	}
-	return start, group.Wait()
-}
-
-// inPieces cuts ranges into batches of at most pieceSize bytes.
-func inPieces(ranges []snapshot.Range) (batches [][]snapshot.Range) {
-	room := int64(0)
-	for _, r := range ranges {
-		for r.Length > 0 {
-			if room == 0 {
-				batches, room = append(batches, nil), pieceSize
-			}
-			part := snapshot.Range{Offset: r.Offset, Length: min(r.Length, room)}
-			batches[len(batches)-1] = append(batches[len(batches)-1], part)
-			r = snapshot.Range{Offset: part.End(), Length: r.Length - part.Length}
-			room -= part.Length
-		}
-	}
-	return batches
+	copier := snapshot.NewCopier(ctx, chunks)
+	copier.Add(data, ranges, func(p []byte, offset int64) error {
+		_, err := to.WriteAt(p, offset)
+		return err
+	})
+	return start, copier.Wait()
 }

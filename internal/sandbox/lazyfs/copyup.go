@@ -271,6 +271,15 @@ type call struct {
 	args [6]uint64
 }
 
+// copiesUp reports whether it is one of the usual calls that copy a file or its directories up.
+func (c call) copiesUp() bool {
+	others := []int{
+		unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINK, unix.SYS_UNLINKAT,
+		unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_CHMOD, unix.SYS_FCHMODAT, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT,
+	}
+	return slices.Contains(copyingCalls, c.nr) || slices.Contains(others, c.nr)
+}
+
 // copiesContents reports whether it copies more than attributes up.
 func (c call) copiesContents() bool {
 	return slices.Contains(copyingCalls, c.nr) && c.args[5] != Unreported

@@ -130,9 +130,12 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 }
 
 // Ioctl answers lsattr as ext4 does for a file whose flags nobody has set. An overlay passes no other request on.
+// A copy-up asks too, in two requests. It needs none of these flags, and makes no second request if the first is refused.
 func (fs *filesystem) Ioctl(_ <-chan struct{}, in *fuse.IoctlIn, _ []byte, _ *fuse.IoctlOut, out []byte) fuse.Status {
 	const getExtended, usesExtents = 0x801c581f, 0x80000 // FS_IOC_FSGETXATTR, FS_EXTENT_FL
 	switch clear(out); {
+	case in.Cmd == unix.FS_IOC_GETFLAGS && callOf(in.Pid).copiesUp():
+		return fuse.EINVAL
 	case in.Cmd == unix.FS_IOC_GETFLAGS && len(out) >= 4:
 		binary.NativeEndian.PutUint32(out, usesExtents)
 	case in.Cmd != getExtended:

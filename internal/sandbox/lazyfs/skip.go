@@ -37,7 +37,9 @@ func (c *Client) fillTemporary(e Upcall) {
 
 // maySkipData is for a file that is not bare. Overlayfs would hold the size of the copy against a thread's limit.
 func (fs *filesystem) maySkipData(req *fuse.InHeader, e *snapshot.Entry) bool {
-	seeksOften := e.Data.Size() > copyPiece && !isDense(e) // as a database's log would
+	// A database's log has holes, and overlayfs would seek for each piece of it. A longer copy is quicker through the page cache.
+	const mostData = 32 << 20
+	seeksOften := e.Data.Size() > copyPiece && !isDense(e) && e.Data.DataBytes() <= mostData
 	return fs.fillsTemporaries.Load() && (seeksOften || isWorthFilling(e)) && !fs.isClient(req.Pid) && !isOverLimit(req, e)
 }
 

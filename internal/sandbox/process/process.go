@@ -135,6 +135,8 @@ type Sandbox struct {
 	offering, describing turn
 	// starting is for programs that get their stubs, which may block one too.
 	starting turn
+	// fills is for files that we copy up, each with buffers of its own.
+	fills    turn
 	detours  detours
 	sleepers sleepers
 	// life ends with Close.
@@ -192,7 +194,7 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 	s := &Sandbox{init: initPID, level: level.Top, namespace: namespace, memory: memory, empties: map[uint64]bool{},
 		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
-		offering: make(turn, 1), describing: make(turn, 4), starting: make(turn, 4)}
+		offering: make(turn, 1), describing: make(turn, 4), starting: make(turn, 4), fills: make(turn, 2)}
 	s.life, s.endLife = context.WithCancel(context.Background())
 	s.gate.changed.L = &s.gate.mu
 	memory.StopWith(s.standStill)

@@ -85,6 +85,12 @@ func (s *Sandbox) fillFor(tid int, fill func(context.Context) error) error {
 	if s.disk.Load().Copying != nil {
 		defer s.disk.Load().Copying()()
 	}
+	select {
+	case s.fills <- struct{}{}:
+		defer func() { <-s.fills }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	err := fill(ctx)
 	if err != nil && !errors.Is(err, unix.ENOSPC) && ctx.Err() == nil {
 		slog.Warn("a sparse or large file is left to be copied whole", "thread", tid, "error", err)
