@@ -249,11 +249,10 @@ def test_a_file_call_and_a_command_agree_behind_a_link_into_dev(yard):
         expect("cat of a link to /dev/null", repr(box.exec("cat /null").stdout), repr(box.read("/null").decode()))
 
 
-@pytest.mark.parametrize(
-    "first",
-    ["", pytest.param("chmod 600 /db; ", marks=pytest.mark.bug("UC-7", "beside a sparse file: held up", sometimes=True))],
-    ids=["plain", "after_a_chmod"],
-)
+STILL_HELD_UP = pytest.mark.bug("UC-7", "beside a sparse file: held up", sometimes=True)
+
+
+@pytest.mark.parametrize("first", ["", pytest.param("chmod 600 /db; ", marks=STILL_HELD_UP)], ids=["plain", "chmod"])
 def test_a_fork_that_reads_does_not_wait_for_the_first_writes_of_its_siblings(yard, first):
     program = """
 fd, longest = os.open("/db", os.O_RDONLY), 0
