@@ -16,7 +16,9 @@ Each copy was also announced to the daemon about three times, and each time the 
 - A file whose attributes are up already gets no `listxattr`, and must be announced at the seek. Each node now remembers for good that some sandbox may have it so. That also keeps such a file's `mtime`, which was lost after 4,096 others (part of DSK-12).
 - The watch on a file that is being copied is gone. It made every `stat` and `open` of that file a request for a second, in every sibling.
 
-**The cost.** Code without stubs (KN-32), and a process that was saved at level 1, get `EINTR` from a first write whenever a signal meets it, where the guard used to catch most of those.
+**The cost.** Code without stubs (KN-32) gets `EINTR` from a first write whenever a signal meets it, where the guard used to catch most of those.
+A review pointed out that so would processes that were saved at level 1, whose stubs repeat nothing. So a host that restores one has lazyfs announce every first try again, and that sandbox's threads get the shield at once.
+A thread of such a process that waits for another's copy is no longer guarded.
 
 ## Shared memory
 A restore unpacked each shared file on one thread, a MiB at a time, and from a cold store with one request after another. It now makes up to 32 files, and then fills eight pieces at once (`snapshot.Copier`).

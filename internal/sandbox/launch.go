@@ -117,7 +117,8 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	r.processes.SetLevel(s.level)
 	r.processes.SetFreezer(j)
 	r.processes.SetAdmitter(s.admitLargeCall)
-	r.processes.SetDisk(process.Disk{Tree: s.Disks.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.Disks.main.OpenWritten, Filler: s.Disks.main, Copying: s.watchdog.watchCopy})
+	r.processes.SetDisk(process.Disk{Tree: s.Disks.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.Disks.main.OpenWritten, Filler: s.Disks.main, Copying: s.watchdog.watchCopy,
+		AnnounceFirstTries: s.rt.cfg.Files.AnnounceFirstTries})
 	gauge.watch(r)
 	r.processes.ShowMachine(process.Machine{
 		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, Usage: gauge.usage, UptimeOffset: s.clock.offsets().Boottime,

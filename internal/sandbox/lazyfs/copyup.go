@@ -127,6 +127,16 @@ func (c *Client) copyUp(e Upcall) {
 	}
 }
 
+// AnnounceFirstTries has every copy announced as it begins, from now on, and not only one that keeps starting again.
+func (c *Client) AnnounceFirstTries() {
+	_ = c.rpc.Call("Control.AnnounceFirstTries", struct{}{}, &struct{}{}) // fails only if the server is gone
+}
+
+func (c *controller) AnnounceFirstTries(struct{}, *struct{}) error {
+	c.announcesAll.Store(true)
+	return nil
+}
+
 // HoldsAFile reports whether a thread waits for a handler while it has the lock of an original, which all sandboxes share.
 func (c *Client) HoldsAFile() bool { return c.holding.Load() > 0 }
 
@@ -212,7 +222,7 @@ func (fs *filesystem) beginCopy(req *fuse.InHeader) fuse.Status {
 		fs.noteSkipped(req)
 		return fuse.Status(unix.ENXIO)
 	}
-	if status.Ok() && (fill != nil || restarts >= leastRestarts) {
+	if status.Ok() && (fill != nil || restarts >= leastRestarts || fs.announcesAll.Load()) {
 		status = fs.announceCopyUp(req, CopyUp{Sparse: sparse, Seeking: true, Restarts: restarts})
 	}
 	// Even a thread that has been killed must wait: its lock keeps other writers away from the client's copy.

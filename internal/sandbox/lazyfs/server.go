@@ -30,6 +30,7 @@ type server struct {
 	proxyID  atomic.Int64 // see Client.AddProxy
 
 	fillsTemporaries atomic.Bool // see skip.go
+	announcesAll     atomic.Bool // see Client.AnnounceFirstTries
 
 	lastToken atomic.Uint64
 	verdicts  sync.Map // of chan unix.Errno, by token

@@ -58,7 +58,8 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		}
 	}
 	stopsAll := held != notHeld || unprepared != nil || up.Restarts >= restartsUntilStopped
-	if !stopsAll && (up.Restarts < restartsUntilShielded || !handlesSignals(tid)) {
+	needsShield := up.Restarts >= restartsUntilShielded || up.Seeking && s.oldStubs.Load()
+	if !stopsAll && (!needsShield || !handlesSignals(tid)) {
 		answer(0)
 		return
 	}

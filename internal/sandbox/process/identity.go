@@ -30,6 +30,8 @@ type Disk struct {
 	Filler      Filler
 	// Copying, if set, is called before a copy-up that a freeze would have to wait for.
 	Copying func() (done func())
+	// AnnounceFirstTries, if set, is called before processes are restored whose stubs do not repeat a first write.
+	AnnounceFirstTries func()
 }
 
 // SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.

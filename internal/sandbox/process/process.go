@@ -127,6 +127,7 @@ type Sandbox struct {
 	mounted   atomic.Pointer[stubs.Disk] // see mountedDisk
 	// formerDevice is set in a family that began with stubs.FormerDevice.
 	formerDevice atomic.Bool
+	oldStubs     atomic.Bool // see noteOldStubs
 	searched     searchedFiles
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.

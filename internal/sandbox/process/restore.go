@@ -128,6 +128,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	}
 	s.searched.load(r.state.Searched)
 	s.formerDevice.Store(showsFormerDevice(r.state))
+	s.noteOldStubs(r.state)
 	r.layouts = r.plan.layouts
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -34,6 +36,18 @@ const (
 	shieldFrame = 56
 	shieldAddr  = stubAddr + pageSize
 )
+
+// noteOldStubs finds processes that were saved at level 1. Their stubs repeat no call, so even their first try gets the shield.
+func (s *Sandbox) noteOldStubs(saved *state.State) {
+	isOld := func(page *stubs.Page) bool { return stubs.Edition(page.Edition) == stubs.First }
+	if !slices.ContainsFunc(saved.Processes, func(p *state.Process) bool { return slices.ContainsFunc(p.Memory.GetStubs(), isOld) }) {
+		return
+	}
+	s.oldStubs.Store(true)
+	if disk := s.disk.Load(); disk != nil && disk.AnnounceFirstTries != nil {
+		disk.AnnounceFirstTries()
+	}
+}
 
 // handlesSignals reports whether any would run a handler in a thread now.
 func handlesSignals(tid int) bool {

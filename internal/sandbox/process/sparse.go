@@ -65,7 +65,9 @@ func ServeTemporaryFill(tid int, ino uint64, original string, data snapshot.Blob
 		path, _ = os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd()))) // it is only a hint
 		_ = file.Close()
 	}
-	switch err := s.fillFor(tid, func(ctx context.Context) error { return s.disk.Load().Filler.FillTemporary(ctx, tid, path, original, data) }); {
+	switch err := s.fillFor(tid, func(ctx context.Context) error {
+		return s.disk.Load().Filler.FillTemporary(ctx, tid, path, original, data)
+	}); {
 	case err == nil:
 		return 0
 	case errors.Is(err, unix.ENOSPC):
