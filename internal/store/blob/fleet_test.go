@@ -47,8 +47,8 @@ func (h cloudsHost) request(p *pace, limit *rate.Limiter, times int) {
 	}
 }
 
-// A host's 750 light sandboxes pause in 24 groups, and resume in 47 batches. The requests of each are those that scripts/slice.py
-// counts on a real host with one endpoint, rounded up. Here hosts need no time of their own, so they ask faster than any can.
+// A host's 750 light sandboxes pause in 24 groups, and resume in 47 batches. A batch's requests are those that scripts/slice.py
+// counts on a real host, and a group's are from the code, with one endpoint. Here hosts need no time of their own, so they ask faster than any can.
 var preemption = []struct {
 	name                         string
 	parts, atOnce, writes, reads int
