@@ -39,6 +39,22 @@ None had a wrong answer or an `Interrupted`.
 The first row is no fair baseline, as far more CPU was stolen from it. Earlier builds had waited 25 and 35 s on rigs with faster disks than this.
 On another VM, whole runs of 16a5dea9 and of 518a330a, which has the second row's changes, had a group wait of 30.6 and 23.4 s. They ran side by side with a third rig, and lost much CPU.
 
+At full size, on seed 2742857622, with Ceph and probes, each build ran twice on a VM of its own whose disk sustained 2,500 to 3,100 MiB/s. **The later builds have other changes too,** so only the second row is close to a measure of this work alone, and it was no gain.
+
+| Build | Group wait p99, s | Stolen, core-s |
+|---|---|---|
+| 16a5dea9, before | 10.6; 36.3 | 7; 142 |
+| 518a330a: compression, the backlog and the first gate | 12.2; 37.0 | 29; 977 |
+| 0c206651: slots that dwindle, with cloned files, express slots and the warm resume | 5.8; 70.8 | 9; 2,302 |
+
+The turns that follow the disk, the eight writers, the longer head start, the resume that waits, and uncompressed offloads on busy cores came after all these runs. **None of those five has been measured.**
+
+## What stands in the way
+- **Half the disk's speed takes four times as long, where the bar is two.** In the 50 s after the resume the host wrote 1.6 GiB from its daemon and 0.36 from lazyfs, to a disk that takes 2.0, and most of that comes in the first 20 s.
+  The backlog had room for 0.6 GiB. So the mean rollout must lose about 8 s, and did. The worst lost 21, which the longer head start is meant to even out.
+- **Heavy stealing still brings the host to its limit.** In the run that lost 8 to 12 cores for two minutes, private memory reached 8.1 GiB while 118 MiB/s were written. Above 91.5% the backlog may not grow, so offloads wait for the disk just when compressing would free most.
+  That rule protects a host from one vast process whose pages do not compress. Letting small offloads pass it is the next thing to try. The slowest rollouts of that run lost half their time in forks that admission held back.
+
 ## Wrong guesses
 - **That the gate could go by the working set.** The first one closed at 81.5% of that. But the working set leaves out dirty page cache and the kernel memory of our own processes, which were 9% of the host. At half speed the host sat at its limit, and a whole run on another machine had 84 commands `Interrupted`.
   It was also all or nothing, so each opening let in enough commands to pass the limit. Used memory, after the host has dropped what it can, needs no such list.
