@@ -25,4 +25,4 @@ The snapshot wrote its memory raw into scratch files, read that back, and hashed
 
 ## Result
 In one calm full-size run of 0c206651 the 16 slowest lost 97 ms to snapshots and 270 to forks. A probe's snapshot was acknowledged in 287 ms at p99, against 1,362.
-That build also has clones, compressed offloads and fewer trials. **Staging was not timed by itself,** as a third of the machine's CPU was being stolen.
+That build also has clones, compressed offloads and fewer trials. Staging by itself took the benchmark's snapshot of 64 MiB from 420 to 284 ms. That is one pair of runs beside other work, and not the three that a result needs.

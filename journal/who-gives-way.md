@@ -60,11 +60,14 @@ One calm run each, of one seed with Ceph and probes, on different VMs. 0c206651 
 | Resume p99, ms: resident; parked; cold | 135; 1,520; 2,243 | 130; 705; 452 | 50; 50; 150 |
 | Fork 16 p99, ms | 2,092 | 852 | 200 |
 
-**All four bars on latency are missed.** The peak uses 30 of the 32 cores, so every step of a start waits for one, and the medians of a parked resume (82 ms) and of a fork (120) are mostly that.
+**All four bars on latency are missed.** The peak uses 30 of the 32 cores, so every step of a start waits for one, and the medians of a parked resume (82 ms) and of a fork (120) are probably mostly that.
 We have not found what delays one parked resume in a hundred by 0.7 s. The next step is to sample the daemon's goroutines during such a wake at full size. A run of 0c206651 with 2,302 core-seconds stolen waited 71 s, half of it for forks.
 
 ## Costs
 While the cores are busy, a command that gives way runs about half as fast as before in the worst case: three commands share each core, and the favoured ones have a quarter of the cores. Commands with `max_lost` never give way.
+
+The overload test of [admission by cores](admission-by-cores.md#figures) ran once on each build, on two cores of a busy machine. At ten times the capacity all 1,000 commands were right, 26.8 a second against 24.9 before.
+Of 240 forks with `queue=5`, 37 started and the rest were refused, against 31. They had answered and been destroyed within 8.3 s, against 9.3. An earlier run, while much CPU was being stolen, was also all right, at 17.0 a second.
 
 ## Wrong guesses
 - That a command which has taken 75 ms is computing. In a resume of 200 one-core hosts, first answers waited for longer than that, and weights were changed 290,000 times for nothing.
