@@ -28,3 +28,18 @@ django's first `git add` listed every directory through lazyfs, although `git st
 The profile had `memory.force_empty` instead. The task's sandbox had been destroyed a second before, and was still charged 9 MiB for lazyfs's names, which is over the 8 at which [its group is reclaimed](bugs/cached-names-stop-a-host.md).
 With them went 34 MiB of listings and files that its forks were using. The same followed every branch. A group that has more page cache than names is now left to the host's policy.
 lazyfs took 1,211 ms for the forks' `git status` and 772 for their `grep`, and now takes 85 and 24. The bug's own test has 23 MiB of names and 7 of page cache, and is still reclaimed.
+
+## What stands in the way
+These are CPU ms for a group of three, after the changes above and with [clones](cloned-files.md), at a load of 45 to 80.
+
+| Project | Where the rest goes |
+|---|---|
+| django | The first `git status` in each new overlay: its programs took 770 to 1,100, against 420 for three warm ones. About half of that is overlayfs's `lookup` of 10,000 names, which nothing can share ([overlay-cost.md](overlay-cost.md)). The other calls are near a warm sandbox's. |
+| ripgrep | A snapshot compresses the build's output, 3,600. A build costs lazyfs 1,300 to 2,300 and the daemon 1,200 to 2,100. rustc links its old objects, so each is watched, and every `stat` of one is a request. |
+| The database | Each branch's table is a new file to lazyfs, which unpacks all 80 MiB again, 900 to 1,000. A scan then passes the image server, 350. A snapshot takes 2,000, and a start 700, a third of it shared memory. |
+| The browser | The same, and its trial restore, which is nearly half of a snapshot. |
+
+**Tried, and left out.** A request costs lazyfs 26 to 29 µs on one core (`BenchmarkRequest`, three runs each in turn). With no timer for each try it was 23 to 25, with more of Go's processors than readers 25 to 27, and with both 20 to 25.
+On three cores the noise hid any gain, and 5 µs is about 1% of what django loses.
+
+**Not tried.** A capture could write shared memory over the last capture's, and store only the pages that differ. Siblings could unpack it once between them. lazyfs could search for readers itself, which would save a first write its trip to the daemon, about half of its CPU time.
