@@ -123,7 +123,9 @@ func TestALargeFileIsCloned(t *testing.T) {
 	equal(t, onGuest(t, "find /proc/"+server+"/fd -lname '*/large' | wc -l"), "2") // it has the original open
 	equal(t, onGuest(t, "journalctl -u forkyard-host | grep 'could not be cloned' || true"), "")
 
-	onGuest(t, "kill -9 $(pgrep -f 'forkyard .*--part daemon$')")
+	// An emulated daemon takes longer to start than its lease lasts, and a janitor would give the sandbox up meanwhile.
+	onGuest(t, "systemctl kill -s STOP forkyard-janitor; kill -9 $(pgrep -f 'forkyard .*--part daemon$')")
+	defer onGuest(t, "systemctl kill -s CONT forkyard-janitor")
 	_, err = children[0].Run(ctx, "sleep 100")
 	equal(t, api.KindOf(err).String(), api.SandboxLost.String())
 	_, err = yard.Resume(ctx, client.Batch{Sandboxes: children, Salvaged: true})

@@ -92,6 +92,22 @@ def test_the_end_of_the_image_server_is_an_explicit_loss(cluster):
     assert box.exec(": 1<>/large; " + SUM).stdout == want
 
 
+def test_the_end_of_the_image_server_fails_no_command_that_is_scored(cluster):
+    steps = {
+        "a read": "dd if=/large of=/dev/null bs=1M iflag=nocache",
+        "a direct read": "dd if=/large of=/dev/null bs=4k count=1 iflag=direct",
+        "a direct write": "dd if=/dev/zero of=/new bs=4k count=1 oflag=direct",
+    }
+    boxes = dict(zip(steps, task_with(cluster.start(memory="1GiB"), 24).fork(len(steps)), strict=True))
+    loop = ": 1<>/large; touch /ready; while {} status=none; do :; done; echo failed"
+    running = {name: background(verdict, box.exec, loop.format(steps[name])) for name, box in boxes.items()}
+    for box in boxes.values():
+        box.exec("until [ -e /ready ]; do sleep 0.01; done")
+    os.kill(image_server(cluster), signal.SIGKILL)
+    for name, command in running.items():
+        expect(name, command.result(120), "excused")
+
+
 def test_a_stopped_image_server_is_not_scored(cluster):
     (box,) = task_with(cluster.start(memory="1GiB"), 24).fork(1)
     box.exec(WRITE.format(5))
