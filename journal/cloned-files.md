@@ -34,6 +34,21 @@ It is an ordinary file of ext4 throughout, so mappings, locks, truncation and ho
 
 The first row is the clone's own gain, and the second that of capturing only what has changed. With both, early captures (`sandbox/early_capture.go`) had nothing left to do, and were deleted.
 
+### The gate
+A fork of a snapshot with 1 GiB of random bytes wrote 4 KiB and was snapshotted, three times, each after the caches had been emptied. The store was a directory. These are the steps of `bench chain`, which was not run itself.
+
+| | 32 MiB | 1 GiB | Bar |
+|---|---|---|---|
+| Fetched, KiB | 224, 96, 96 | 456, 323, 323 | 3,072 |
+| Stored, KiB | 11 | 24 | 3,072 |
+| `open` for writing at a load of 100, ms: least; median of 18 | 10; 24 | 44; 74 | 20 |
+
+**The bar for `open` is not shown.** On cores that were otherwise free, a first write to 512 MiB took 11 ms more than one to a small file (above). But each extent, of at most 128 MiB, takes its own round trips to the server,
+and on busy cores each of those waits. So the time still grows with the size.
+
+### At full size
+With clones and the other changes of that day (0c206651), a calm run of `weight` had a group wait p99 of 5.8 s, where 10.6 had been the best. The clones' own share of that was not measured.
+
 ## What had stood in the way
 - **The deadlock.** On cgroup v1 a process at a memory limit waits for write-back, and the server does the write-back. So it has a cgroup beside the host's, and a 256th of the host's memory is kept out of the limit for it.
   Its buffers are bounded, and it reads an original with `O_DIRECT` unless that is cached, so it is charged no page cache. Where it may, it also sets `PR_SET_IO_FLUSHER`.
