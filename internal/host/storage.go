@@ -36,7 +36,7 @@ func (h *Host) guardStorage() {
 		exact := h.livesOnItsGrant()
 		for _, in := range h.instances() {
 			unsaved += in.OffloadedBytes()
-			if exact {
+			if exact || in.Sandbox == nil { // a paper one has no disks
 				unsaved += in.DiskBytes()
 			} else {
 				unsaved += in.Disks.RecentBytes()
