@@ -66,3 +66,7 @@ CI met this on a machine that lost 40% of its cores' time. After a standstill of
 A thread's last run is read from the scheduler's clock, which stops while time is stolen. So init seemed to have run 4 s into the standstill.
 Init is now also asked exactly: one that sleeps, and has sent nothing, has reaped nothing. A program's threads still have only the clock, which errs towards `Interrupted`.
 So `TestADaemonThatStoodStillMarksWhatRanMeanwhile` still fails on such a machine. A cure needs each core's clock, or the sandbox's CPU time, as of the last beat.
+
+The same clock hid a timer. The watch worked out anew at each look when a sleep had begun, so with 40% stolen a `sleep 2` still seemed to have 0.8 s left
+when it ended, and never came within the 0.3 s that count. The watch now keeps its first result for each sleep.
+A sleep that is older than the watch is still late by what was stolen before the first look.

@@ -143,3 +143,19 @@ func TestAWatchSeesATimerOfAStillSandboxFallDue(t *testing.T) {
 		}
 	}
 }
+
+func TestStolenTimeDoesNotPostponeAWatchedSleep(t *testing.T) {
+	t.Parallel()
+	o := observation{cpu: 1, lastRan: 1000}
+	clock := schedClock{offsets: map[int]int64{1: 50}, converted: map[schedTime]int64{}}
+	for stolen := range int64(3) {
+		if since, _ := clock.asleepSince(o); since != 1050 {
+			t.Errorf("at look %d it has slept since %d", stolen, since)
+		}
+		clock = clock.next()
+		clock.offsets, clock.converted = map[int]int64{1: 51 + stolen}, map[schedTime]int64{}
+	}
+	if since, _ := clock.asleepSince(observation{cpu: 1, lastRan: 2000}); since != 2053 {
+		t.Errorf("its next sleep began at %d", since)
+	}
+}

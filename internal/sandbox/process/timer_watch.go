@@ -22,6 +22,7 @@ type TimerWatch struct {
 	Thorough bool
 
 	answers map[int]timerAnswer // by process
+	clock   schedClock
 	// At the last look, of that sandbox when it had used that much CPU time, the first timer was due after soonest.
 	sandbox  *Sandbox
 	used     time.Duration
@@ -49,7 +50,7 @@ func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, used, within time.Dura
 		w.soonest = min(w.soonest, left)
 		return left < within
 	}
-	var clock schedClock
+	w.clock = w.clock.next()
 	known := w.answers
 	w.answers = map[int]timerAnswer{}
 	var visit func(pid int) (due bool)
@@ -64,7 +65,7 @@ func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, used, within time.Dura
 			if own, _ := tracee.ReadFields(tid, "status"); !strings.HasPrefix(own.Get("State"), "S") {
 				continue
 			}
-			if left := s.untilWake(tid, clocks, &clock); left > 0 {
+			if left := s.untilWake(tid, clocks, &w.clock); left > 0 {
 				due = isDue(left) || due
 			}
 		}
