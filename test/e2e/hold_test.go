@@ -2,9 +2,9 @@ package e2e
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,87 +14,77 @@ import (
 	"github.com/forkyard/forkyard/test/clustertest"
 )
 
-// The store denies packs for a while, so every save fails, and a hold can be answered only by a host that does not wait for one.
-func TestHostsFinishAHoldWithNoCaller(t *testing.T) {
-	t.Parallel()
-	var denies atomic.Bool
-	bucket := clustertest.NewBucket()
-	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if denies.Load() && r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/packs/") {
-			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
-			return
-		}
-		bucket.ServeHTTP(w, r)
-	}))
-	t.Cleanup(store.Close)
-	c := clustertest.Start(t, "--hosts", "1", "--host-memory", "1GiB", "--store", "s3://key:secret@"+store.Listener.Addr().String()+"/bucket?tls=0").AcceptInterrupted()
-	ctx, run := t.Context(), map[string]string{"run": "preempted"}
-	create := func(note string) *client.Sandbox {
-		box := must(c.Create(ctx, "base", client.Options{Labels: run}))(t)
-		sh(t, box, "echo "+note+" >/note; sleep 1000 &>/dev/null &")
-		return box
-	}
-	boxes := map[string]*client.Sandbox{}
-	for _, note := range []string{"running", "parked", "paused", "rolled-back", "called-off", "destroyed"} {
-		boxes[note] = create(note)
-	}
-	boxes["forked"] = must(must(boxes["running"].Snapshot(ctx))(t).Fork(ctx, 1))(t)[0]
-	sh(t, boxes["forked"], "echo forked >/note")
-	earlier := must(boxes["rolled-back"].Snapshot(ctx))(t)
-	sh(t, boxes["rolled-back"], "echo later >/note")
-	check(t, boxes["parked"].Park(ctx))
-	check(t, boxes["paused"].Pause(ctx))
-	info := func(note string) *api.Sandbox { return must(boxes[note].Get(ctx))(t) }
-	hold := func() {
-		stream := must(c.Yard.Hold(ctx, &api.BatchRequest{Key: "notice", Ids: []string{boxes["called-off"].ID}}))(t)
-		for stream.Receive() {
-		}
-		check(t, stream.Err())
-	}
+func TestAHoldIsABarrierToALiveClient(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "2")
+	ctx, labels := t.Context(), map[string]string{"run": "held"}
+	parent := must(c.Create(ctx, "base", client.Options{Labels: labels}))(t)
+	busy := must(must(parent.Snapshot(ctx))(t).Fork(ctx, 8))(t)
+	check(t, parent.Pause(ctx)) // a hold must also reach one that is paused already
 
-	denies.Store(true)
-	hold()
-	held := []string{"running", "parked", "paused", "forked", "rolled-back"}
-	batch := client.Batch{Sandboxes: []*client.Sandbox{boxes["destroyed"]}}
-	for _, note := range held {
-		batch.Sandboxes = append(batch.Sandboxes, boxes[note])
+	var stop atomic.Bool
+	var callers, started sync.WaitGroup
+	defer callers.Wait()
+	defer stop.Store(true)
+	for _, box := range busy {
+		started.Add(1)
+		callers.Go(func() {
+			for n := 1; n == 1 || !stop.Load(); n++ {
+				check(t, box.Upload(ctx, "/call", strings.NewReader("x"), 0))
+				wantOutput(t, box, "echo >>/calls; wc -l </calls", strconv.Itoa(n))
+				if n == 1 {
+					started.Done()
+				}
+			}
+		})
 	}
-	if outcomes := must(c.Hold(ctx, batch))(t); len(outcomes) != 6 {
-		t.Fatalf("the hold has answered %v", outcomes)
-	}
-	if info("running").State != api.Sandbox_LIVE || !info("paused").OnHold {
-		t.Fatalf("before any save there are %v and %v", info("running"), info("paused"))
-	}
-	check(t, boxes["called-off"].Resume(ctx))
-	check(t, boxes["destroyed"].Destroy(ctx))
-	check(t, boxes["rolled-back"].Rollback(ctx, earlier))
-	denies.Store(false)
-	hold() // a late try
+	started.Wait()
+	must(c.Pause(ctx, client.Batch{Labels: labels, Hold: true}))(t)
 
-	for _, note := range held {
-		eventually(t, note+" is held", func() bool { return info(note).OnHold })
-	}
-	brief, cancel := context.WithTimeout(ctx, time.Second)
+	impatient, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
-	if _, err := boxes["running"].Read(brief, "/note"); err == nil {
-		t.Error("a call has ended the hold")
+	if _, err := parent.Run(impatient, "true"); err == nil || !strings.Contains(err.Error(), "paused with a hold") {
+		t.Errorf("a call under a hold ended with %v", err)
 	}
-	wantOutput(t, boxes["called-off"], "cat /note", "called-off")
-	if got := info("called-off"); got.State != api.Sandbox_LIVE {
-		t.Errorf("after its resume and a late try there is %v", got)
-	}
-
-	// A pause follows a hold's saves.
-	must(c.Resume(ctx, client.Batch{Labels: run}))(t)
-	must(c.Hold(ctx, client.Batch{Labels: run}))(t)
-	if outcomes := must(c.Pause(ctx, client.Batch{Labels: run}))(t); len(outcomes) != 6 {
-		t.Errorf("the pause has answered %v", outcomes)
-	}
-	for _, note := range append(held, "called-off") {
-		if !info(note).OnHold {
-			t.Errorf("after the pause there is %v", info(note))
+	must(c.Pause(ctx, client.Batch{Labels: labels}))(t) // this lifts no hold
+	for _, record := range must(c.ListSandboxes(ctx, labels))(t) {
+		if record.State != api.Sandbox_PAUSED || !record.OnHold {
+			t.Errorf("%s is %v, and on hold: %v", record.Id, record.State, record.OnHold)
 		}
-		check(t, boxes[note].Resume(ctx))
-		wantOutput(t, boxes[note], "cat /note; pgrep -c sleep", note+"\n1")
 	}
+	doomed := must(c.Create(ctx, "base"))(t)
+	check(t, doomed.PauseAndHold(ctx))
+	check(t, doomed.Destroy(ctx))
+
+	must(c.Resume(ctx, client.Batch{Labels: labels}))(t)
+	check(t, parent.Pause(ctx)) // and the hold is over
+	wantOutput(t, parent, "echo awake", "awake")
+}
+
+func TestAStoppingHostSavesTheFilesOfWhatItCannotCapture(t *testing.T) {
+	c := clustertest.Start(t, "--hosts", "1")
+	ctx := t.Context()
+	stuck, neighbour := must(c.Create(ctx, "base"))(t), must(c.Create(ctx, "base"))(t)
+	sh(t, neighbour, "sleep 1000 >/dev/null 2>&1 & echo $! >/pid")
+	// A process that another one traces cannot be captured.
+	const traced = `python3 -c 'import ctypes, mmap, os, time
+f = open("/mapped", "r+b"); m = mmap.mmap(f.fileno(), 0); m[:4] = b"both"
+if os.fork() == 0:
+    assert ctypes.CDLL(None).ptrace(0, 0, 0, 0) == 0
+    open("/ready", "w").close()
+time.sleep(1000)'`
+	sh(t, stuck, "echo kept >/file; echo none >/mapped; "+traced+" >/dev/null 2>&1 & echo $! >/pid; until [ -e /ready ]; do sleep 0.01; done")
+	wantKind(t, "a pause", stuck.Pause(ctx), api.Uncapturable)
+
+	c.Stop()
+	c.Start()
+	stuck = c.SandboxAt(stuck.ID, stuck.Generation())
+	_, err := stuck.Run(ctx, "true")
+	if failure := api.FailureOf(err); failure.GetKind() != api.SandboxLost || !failure.Saved.GetFilesOnly() {
+		t.Fatalf("the loss of its processes was reported as %v", err)
+	}
+	check(t, stuck.Resume(ctx))
+	wantOutput(t, stuck, "cat /file /mapped; cat /proc/[0-9]*/comm | grep -c python || true", "kept\nboth\n0")
+	check(t, stuck.Pause(ctx))
+	wantOutput(t, stuck, "cat /file", "kept")
+	wantOutput(t, c.Sandbox(neighbour.ID), "cat /proc/$(cat /pid)/comm", "sleep")
 }
