@@ -53,12 +53,13 @@ func (p *Pool) imageClient() (*images.Client, error) {
 	return client, nil
 }
 
-// Knock returns once the image server has answered the kernel, if there is one.
-func (p *Pool) Knock() {
+// Knock returns once the image server has answered the kernel, if there is one. It first passes its process to asking.
+func (p *Pool) Knock(asking func(server int)) {
 	p.images.mu.Lock()
 	client := p.images.client
 	p.images.mu.Unlock()
 	if client != nil {
+		asking(client.PID())
 		client.Knock()
 	}
 }

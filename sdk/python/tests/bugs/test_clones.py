@@ -117,6 +117,19 @@ def test_a_stopped_image_server_is_not_scored(cluster):
     expect("while it is stopped", reading.result(60), "read", "excused")
 
 
+def test_a_stopped_image_server_is_not_scored_while_others_use_the_disk(cluster):
+    (box,) = task_with(cluster.start(memory="1GiB"), 24).fork(1)
+    box.exec(WRITE.format(5))
+    with stopped(image_server(cluster)), open(cluster.dir / "neighbour", "wb", 0) as neighbour:
+        reading = background(verdict, box.exec, "timeout 8 cat /large >/dev/null && echo read")
+        end = time.monotonic() + 12
+        while time.monotonic() < end:  # faster than the least speed, so the disk is neither silent nor slow
+            os.pwrite(neighbour.fileno(), bytes(1 << 20), 0)
+            os.fdatasync(neighbour.fileno())
+            time.sleep(0.01)
+    expect("while it is stopped", reading.result(60), "read", "excused")
+
+
 @pytest.mark.parametrize("flags", ["", "iflag=direct"])
 def test_a_clone_that_waits_for_a_slow_store_is_not_scored(cluster, flags):
     store = Endpoint({})
