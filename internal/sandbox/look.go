@@ -50,7 +50,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	cores := coreUse{}
 	for _, id := range r.jail.Cgroup().ThreadIDs() {
 		was := w.threads[id]
-		t, delayed, alive := lookAtThread(id, was, now, elapsed)
+		t, delayed, alive := r.lookAtThread(id, was, now, elapsed)
 		if !alive {
 			continue
 		}
@@ -107,7 +107,7 @@ func (c coreUse) delayedByOthers(elapsed, unseen time.Duration, scale float64, l
 }
 
 // lookAtThread also returns how long the thread has waited for a core since it was as given.
-func lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) (t seenThread, delayed time.Duration, alive bool) {
+func (r *run) lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) (t seenThread, delayed time.Duration, alive bool) {
 	var delay time.Duration
 	t = was
 	counts, _ := tracee.ReadFile(id, "schedstat") // one that has ended has none
@@ -120,6 +120,9 @@ func lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) 
 		t.wait, t.process, t.session = stall.WaitAgain(id, status, was.slept), int(status.Uint("Tgid", 10)), stall.SessionOf(status)
 		if t.wait != stall.Runnable {
 			t.slept = t.wait
+		}
+		if t.wait == stall.Asleep {
+			r.processes.NoteStatus(id, status)
 		}
 	}
 	if moved || t.wait != was.wait {

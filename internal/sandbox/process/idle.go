@@ -62,6 +62,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 			switch state {
 			case 'T':
 			case 'S':
+				s.NoteStatus(tid, status)
 				next = min(next, s.untilWake(tid, clocks, &clock))
 			default:
 				next = 0

@@ -159,3 +159,27 @@ func TestStolenTimeDoesNotPostponeAWatchedSleep(t *testing.T) {
 		t.Errorf("its next sleep began at %d", since)
 	}
 }
+
+func TestACountOfSwitchesTellsWhetherAThreadHasRun(t *testing.T) {
+	t.Parallel()
+	b := newWorld(t).startPython(`signal.signal(signal.SIGUSR1, lambda *_: None)`)
+	before := time.Now()
+	var pid int
+	var since time.Time
+	b.until("it was seen asleep", func() bool {
+		b.awaitIdle()
+		pids, _ := childrenOf(b.init)
+		pid, since = pids[0], time.Now()
+		return b.sleepers.sleptThrough(pid, since)
+	})
+	if b.sleepers.sleptThrough(pid, before) {
+		t.Error("it slept through a time before it was seen")
+	}
+	if err := unix.Kill(pid, unix.SIGUSR1); err != nil {
+		t.Fatal(err)
+	}
+	b.awaitIdle()
+	if b.sleepers.sleptThrough(pid, since) || !b.RanSince(before)(pid) {
+		t.Error("it slept through a signal")
+	}
+}
