@@ -44,7 +44,9 @@ type pastCall struct {
 	// answered says that its caller has had an answer that stands, and failure what kind of error that was, if it had no effect.
 	answered bool
 	failure  api.Failure_Kind
-	cancel   context.CancelFunc
+	// lost says that it ended as SandboxLost, which no caller can accept.
+	lost   bool
+	cancel context.CancelFunc
 }
 
 func (c *pastCall) String() string {
@@ -103,6 +105,8 @@ type history struct {
 	endings []ending
 	bytes   int
 	clock   uint64
+	// These are when the last call of any kind began, and when the last recovery was asked for.
+	lastCall, recoveryBegan uint64
 	// The other two are numbers of that generation.
 	generation, latest, forgotten uint64
 	// exposed says that the handle has connected to a port.
@@ -206,6 +210,7 @@ func (h *history) end(c *pastCall, seen *ending, err error) error {
 	if c != nil {
 		c.cancel()
 		c.ended, c.answered = h.tick(), !isFault(err)
+		c.lost = api.KindOf(err) == api.SandboxLost
 		if c.answered && c.number == 0 {
 			c.failure = api.KindOf(err)
 		}
@@ -235,6 +240,14 @@ func (h *history) saving() (saved func()) {
 	}
 }
 
+func (h *history) noteCall() {
+	if h != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.lastCall = h.tick()
+	}
+}
+
 func (h *history) noteExposure() {
 	if h != nil {
 		h.mu.Lock()
@@ -247,7 +260,7 @@ func (h *history) noteExposure() {
 func (h *history) replace(fork func(exposed bool) (heir string, err error)) error {
 	h.mu.Lock()
 	exposed := h.exposed
-	h.replacing = true
+	h.replacing, h.recoveryBegan = true, h.tick()
 	h.mu.Unlock()
 	heir, err := fork(exposed)
 	h.mu.Lock()
@@ -275,6 +288,37 @@ func (l *losses) addUnknown(what string) {
 	l.calls, l.obstacle = append(l.calls, LostCall{what, true}), cmp.Or(l.obstacle, "it has lost "+what)
 }
 
+// left returns the keys of the calls that their callers will repeat, and an obstacle if one of them is in doubt.
+//
+// A caller that has gone on to another change has accepted a call. A read, a call during the recovery, and input that got no
+// answer leave that open, as they may come from another goroutine or from the call itself.
+func (h *history) left(calls []*pastCall, answered func(*pastCall) bool) (left map[string]bool, obstacle string) {
+	var lastAnswered, wentOn uint64
+	for _, c := range calls {
+		if answered(c) {
+			lastAnswered = c.began
+		}
+		if c.began < h.recoveryBegan && (answered(c) || c.command() == "") {
+			wentOn = c.began
+		}
+	}
+	left = map[string]bool{}
+	for _, c := range calls {
+		acceptedBefore := wentOn
+		if c.lost {
+			acceptedBefore = lastAnswered
+		}
+		if answered(c) || c.ended != 0 && c.ended < acceptedBefore {
+			continue
+		}
+		left[c.key] = true
+		if !c.lost && c.ended != 0 && c.ended < h.lastCall {
+			obstacle = "it is not known whether the caller has gone on from this call or repeats it: " + c.String()
+		}
+	}
+	return left, obstacle
+}
+
 // lossesOf compares the history with a state that has the calls of that generation up to the number saved.
 func (h *history) lossesOf(generation, saved uint64) (found losses) {
 	h.mu.Lock()
@@ -287,20 +331,14 @@ func (h *history) lossesOf(generation, saved uint64) (found losses) {
 		trusted[e.command] = trusted[e.command] || e.trusted
 	}
 	answered := func(c *pastCall) bool { return c.answered || trusted[c.key] }
-	var lastBegan, savedBegan uint64
+	var savedBegan uint64
 	for _, c := range calls {
-		if answered(c) {
-			lastBegan = c.began
-		}
 		if c.number != 0 && c.number <= saved {
 			savedBegan = c.began
 		}
 	}
-	// A caller that has gone on after a call has accepted it. It makes the others again itself.
-	left := map[string]bool{}
-	for _, c := range calls {
-		left[c.key] = left[c.key] || !answered(c) && (c.ended == 0 || c.ended > lastBegan)
-	}
+	left, doubt := h.left(calls, answered)
+	found.obstacle = doubt
 	place := func(c *pastCall) uint64 { return cmp.Or(2*c.number, 2*c.after+1) }
 	slices.SortStableFunc(calls, func(a, b *pastCall) int { return cmp.Compare(place(a), place(b)) })
 

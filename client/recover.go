@@ -56,6 +56,7 @@ type recovery struct {
 // Recover returns a new sandbox with this one's last acknowledged state, and destroys this one, live or lost. The new one has another id,
 // so it waits for no lease, unless this one has a network, a service or a forwarded port. It also returns the handle's calls that the
 // state lacks. The handle's open commands and writes then fail with api.SandboxLost, and another Recover gives the same sandbox.
+// The keys of commands that had ended before the save stay behind, so a repeat in the new sandbox runs again.
 //
 // If the sandbox that it returns is not nil, it is the caller's to destroy, even beside an error. After ErrDiverged it is as the replay has left it.
 func (s *Sandbox) Recover(ctx context.Context, how Recovery) (*Sandbox, []LostCall, error) {

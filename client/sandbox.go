@@ -60,6 +60,7 @@ func (s *Sandbox) Host() string {
 
 // Target opens one raw call to the sandbox, with a fresh key.
 func (s *Sandbox) Target() *api.Target {
+	s.history.noteCall()
 	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load(), Passive: s.passive.Load()}
 }
 
@@ -160,9 +161,13 @@ func changeCall[Req any](ctx context.Context, s *Sandbox, method func(context.Co
 	return res, s.history.end(call, nil, err)
 }
 
+// unlessRecovered returns err, or api.SandboxLost if Recover has replaced the sandbox.
+func (s *Sandbox) unlessRecovered(err error) error { return s.history.end(nil, nil, err) }
+
 // Get reads the sandbox's record and what it now uses.
 func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
-	return guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
+	info, err := guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
+	return info, s.unlessRecovered(err)
 }
 
 // Snapshot saves the sandbox, which runs on, and returns once storage has acknowledged it.
@@ -202,12 +207,14 @@ func (s *Sandbox) rollback(ctx context.Context, to *Snapshot, force bool) error 
 
 // Pause saves the sandbox and takes it off its host. Any call resumes it.
 // Client.Pause also returns a warning if it was not restored on trial first.
-func (s *Sandbox) Pause(ctx context.Context) error { return s.alone(ctx, s.client.Pause, Options{}) }
+func (s *Sandbox) Pause(ctx context.Context) error {
+	return s.unlessRecovered(s.alone(ctx, s.client.Pause, Options{}))
+}
 
 // PauseAndHold is Pause, except that only Resume ends it. Other calls, but for Destroy, wait for that.
 func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 	_, err := s.client.Pause(ctx, Batch{Sandboxes: []*Sandbox{s}, Hold: true})
-	return err
+	return s.unlessRecovered(err)
 }
 
 // Resume starts a paused sandbox, takes a lost one back to its last acknowledged
@@ -216,11 +223,13 @@ func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 // A raw call with Target does not count as that one.
 // WithWarnings says where warnings about what the pause could not keep go.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
-	return s.alone(ctx, s.client.Resume, only(options))
+	return s.unlessRecovered(s.alone(ctx, s.client.Resume, only(options)))
 }
 
 // Park moves the sandbox's memory to its host's disk. That is not a save.
-func (s *Sandbox) Park(ctx context.Context) error { return s.alone(ctx, s.client.Park, Options{}) }
+func (s *Sandbox) Park(ctx context.Context) error {
+	return s.unlessRecovered(s.alone(ctx, s.client.Park, Options{}))
+}
 
 // Destroy removes the sandbox, and succeeds if it is gone.
 func (s *Sandbox) Destroy(ctx context.Context) error {

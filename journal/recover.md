@@ -30,7 +30,7 @@ The prototype kept a list since the client's own last snapshot. But drains, peri
 | **Number the calls that change a sandbox, and save the count** | Taken. It is one field of the saved state, and a gap shows calls from another handle. |
 
 A replay begins the calls in the order of their numbers, each after the endings that its caller had seen. So it also holds for commands in the background, input in pieces, and calls made side by side.
-The last calls that got no answer are not replayed. Their callers get an error and repeat them, which is one rule for reads, writes and commands. Where a call's place cannot be known, the replay is refused.
+The last calls that got no answer are not replayed. Their callers get an error and repeat them, which is one rule for reads, writes and commands. A caller that has begun another change, answered or not, has accepted the earlier ones. Where that or a call's place cannot be known, the replay is refused.
 
 A handle remembers at most 16 MiB. That alone would let a trainer with 32,000 handles hold 500 GB, so all that is beyond 64 KiB a handle shares 256 MiB, oldest out first.
 

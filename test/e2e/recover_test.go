@@ -39,6 +39,11 @@ func TestRecover(t *testing.T) {
 			}
 			_, err = box.Run(ctx, "true")
 			wantKind(t, "a call to the old sandbox", err, api.SandboxLost)
+			_, err = box.Get(ctx)
+			for _, err := range []error{err, box.Pause(ctx), box.PauseAndHold(ctx), box.Resume(ctx), box.Park(ctx)} {
+				wantKind(t, "a call on the old sandbox's record", err, api.SandboxLost)
+			}
+			check(t, box.Destroy(ctx))
 			if text := must(heir.Read(ctx, "/log"))(t); string(text) != "abw" {
 				t.Errorf("its log is %q", text)
 			}
@@ -78,6 +83,48 @@ func TestRecover(t *testing.T) {
 			}
 			check(t, heir.Destroy(ctx))
 		}
+	})
+
+	// begin returns once its command has started, and ended gives the call's error.
+	begin := func(ctx context.Context, box *client.Sandbox, script string) (ended chan error) {
+		started, ended := make(chan struct{}), make(chan error, 1)
+		go func() {
+			_, err := box.Exec(ctx, &api.ExecRequest{Script: script}, client.Output{Started: func(*api.Started) { close(started) }})
+			ended <- err
+		}()
+		<-started
+		return ended
+	}
+	withCancelledCall := func(t *testing.T) *client.Sandbox {
+		box := create(t)
+		ctx, cancel := context.WithCancel(ctx)
+		ended := begin(ctx, box, "printf a >>/log; sleep 1000")
+		cancel()
+		<-ended
+		return box
+	}
+
+	t.Run("ReplaysACancelledCallThatItsCallerHasGoneOnFrom", func(t *testing.T) {
+		box := withCancelledCall(t)
+		open := begin(ctx, box, "printf b >>/log; sleep 1000")
+		heir, _, err := box.Recover(ctx, replay)
+		check(t, err)
+		wantKind(t, "the open call", <-open, api.SandboxLost)
+		if running := must(c.Guest.ListCommands(ctx, heir.Target()))(t).Commands; len(running) != 1 {
+			t.Fatalf("it runs %v", running)
+		}
+		wantOutput(t, heir, "until [ -s /log ]; do sleep 0.05; done; cat /log", "a")
+		check(t, heir.Destroy(ctx))
+	})
+
+	t.Run("RefusesAReplayIfACallerMayHaveGoneOn", func(t *testing.T) {
+		box := withCancelledCall(t)
+		must(box.Read(ctx, "/etc/passwd"))(t)
+		heir, _, err := box.Recover(ctx, replay)
+		if !errors.Is(err, client.ErrDiverged) {
+			t.Errorf("it gives %v", err)
+		}
+		check(t, heir.Destroy(ctx))
 	})
 
 	t.Run("ReplaysNothingAfterAConnection", func(t *testing.T) {

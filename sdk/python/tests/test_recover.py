@@ -30,8 +30,11 @@ async def test_a_new_sandbox_has_the_last_save_and_the_old_one_is_gone(yard, box
     assert await box.recover() is heir
     with pytest.raises(SandboxLost, match=heir.id):
         await box.exec("true")
+    for call in box.info, box.pause, box.resume, box.park:
+        with pytest.raises(SandboxLost, match=heir.id):
+            await call()
     with pytest.raises(NotFound):
-        await box.info()
+        await yard._transport.call("Yard/GetSandbox", {"id": box.id})
     await box.destroy()
     assert await ids(yard, labels) == {heir.id}
 
@@ -142,6 +145,53 @@ async def test_an_open_call_ends_and_is_left_to_its_caller(box):
         await call
     assert [lost.answered for lost in heir.lost_calls] == [True, False]
     assert await heir.read("/log") == b"a"
+
+
+async def begin(box, letter, key=None):
+    """Returns an open call whose command has written its letter."""
+    begun = asyncio.Event()
+    script = f"printf {letter} >>/log; echo; sleep 1000"
+    call = asyncio.create_task(box.exec(script, key=key, on_stdout=lambda _: begun.set()))
+    await begun.wait()
+    return call
+
+
+async def cancel(call):
+    call.cancel()
+    await asyncio.wait([call])
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+async def test_a_cancelled_call_is_replayed_if_its_caller_has_gone_on(box, is_repeat):
+    await cancel(await begin(box, "a", "first" if is_repeat else None))
+    call = await (begin(box, "a", "first") if is_repeat else begin(box, "b"))
+    heir = await box.recover(replay=True)
+    with pytest.raises(SandboxLost):
+        await call
+    assert len(await heir.commands()) == (0 if is_repeat else 1)
+    if not is_repeat:
+        assert (await heir.exec("until [ -s /log ]; do sleep 0.05; done; cat /log")).stdout == "a"
+
+
+@pytest.mark.parametrize("then", ["a read", "a call during the recovery"])
+async def test_a_replay_is_refused_if_a_caller_may_have_gone_on(box, then):
+    await cancel(await begin(box, "a"))
+    if then == "a read":
+        assert await box.read("/log") == b"a"
+    others = [] if then == "a read" else [box.exec("true")]
+    outcome, *_ = await asyncio.gather(box.recover(replay=True), *others, return_exceptions=True)
+    assert isinstance(outcome, Diverged) and "has gone on" in str(outcome)
+
+
+async def test_a_call_that_a_recovery_has_ended_is_left_though_others_follow(box):
+    async def go_on(call):
+        with pytest.raises(SandboxLost):
+            await call
+        with pytest.raises(SandboxLost):
+            await box.exec("true")
+
+    _, heir = await asyncio.gather(go_on(await begin(box, "a")), box.recover(replay=True))
+    assert not await heir.commands()
 
 
 @pytest.mark.parametrize("way", ["network", "services", "forward", "closed again"])

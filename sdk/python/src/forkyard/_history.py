@@ -47,13 +47,15 @@ class Call:
     #: Whether its caller has had an answer that stands, and the error if that was one.
     is_answered: bool = False
     error: type[ForkyardError] | None = None
+    #: Whether it ended as SandboxLost, which no caller can accept.
+    is_lost: bool = False
 
     @property
     def size(self) -> int:
         return sum(len(self.request.get(name, "")) for name in _PAYLOADS)
 
     def end(self, error: BaseException | None) -> None:
-        self.ended = next(_ticks)
+        self.ended, self.is_lost = next(_ticks), isinstance(error, SandboxLost)
         self.is_answered = error is None or (isinstance(error, ForkyardError) and not isinstance(error, _FAULTS))
         if isinstance(error, ForkyardError) and self.is_answered and not self.number:
             self.error = type(error)
@@ -123,6 +125,14 @@ class History:
         self._bytes = 0
         # These numbers are of that generation.
         self._generation = self._latest = self._forgotten = 0
+        # When the last call of any kind began, and when the last recovery was asked for.
+        self._last_call = self._recovery_began = 0
+
+    def note_call(self) -> None:
+        self._last_call = next(_ticks)
+
+    def note_recovery(self) -> None:
+        self._recovery_began = next(_ticks)
 
     def begin(self, method: str, target: Message, request: Message) -> Call:
         self._enter(target["generation"])
@@ -174,6 +184,27 @@ class History:
         if generation > self._generation:
             self._generation, self._latest, self._forgotten = generation, 0, 0
 
+    def _left(self, calls: list[Call], unanswered: set[int]) -> tuple[set[str], str]:
+        """Returns the keys of the calls that their callers will repeat, and an obstacle if one of them is in doubt.
+
+        A caller that has gone on to another change has accepted a call. A read, a call during the recovery, and input
+        that got no answer leave that open, as they may come from another task or from the call itself.
+        """
+        answered = went_on = 0
+        for call in calls:
+            is_answered = id(call) not in unanswered
+            if is_answered:
+                answered = call.began
+            if call.began < self._recovery_began and (is_answered or "command" not in call.request):
+                went_on = call.began
+        left, obstacle = set(), ""
+        for call in calls:
+            if id(call) in unanswered and not 0 < call.ended < (answered if call.is_lost else went_on):
+                left.add(call.key)
+                if not call.is_lost and 0 < call.ended < self._last_call:
+                    obstacle = f"it is not known whether the caller has gone on from this call or repeats it: {call}"
+        return left, obstacle
+
     def losses(self, generation: int, saved: int) -> Losses:
         """Compares it with a state that has the calls of that generation up to the number `saved`."""
         self._enter(generation)
@@ -181,9 +212,7 @@ class History:
         calls = [call for call in self._calls if call.generation in (0, generation)]
         trusted = {ending.command for ending in found.endings if ending.is_trusted}
         unanswered = {id(call) for call in calls if not call.is_answered and call.key not in trusted}
-        last_began = max((call.began for call in calls if id(call) not in unanswered), default=0)
-        # A caller that has gone on after a call has accepted it. It makes the others again itself.
-        left = {call.key for call in calls if id(call) in unanswered and not 0 < call.ended < last_began}
+        left, found.obstacle = self._left(calls, unanswered)
         saved_began = max((call.began for call in calls if 0 < call.number <= saved), default=0)
 
         numbers, unnumbered = set(), 0

@@ -79,6 +79,7 @@ class Recovery:
         if replay and (self.has_forwarded or self.has_changed_network):
             raise Invalid(f"sandbox {old.id} has had a network or a forwarded port, so its calls must not run twice")
         if not self._task or (self._task.done() and not self.heir):
+            old._history.note_recovery()
             self._task, self._replays = asyncio.create_task(self._recover(old, replay, queue)), replay
             self._task.add_done_callback(lambda task: task.cancelled() or task.exception())
             old._transport._undoing.add(self._task)

@@ -337,7 +337,8 @@ class AsyncSandbox(Uncopied):
 
     async def info(self) -> SandboxInfo:
         """Reads the sandbox's record and what it now uses. This does not resume it."""
-        return decode(SandboxInfo, await self._transport.call("Yard/GetSandbox", {"id": self.id}))
+        with self._open_call():
+            return decode(SandboxInfo, await self._transport.call("Yard/GetSandbox", {"id": self.id}))
 
     async def update(
         self, *, ttl: float | None = None, network: Egress | None = None, labels: Mapping[str, str | None] | None = None
@@ -383,7 +384,8 @@ class AsyncSandbox(Uncopied):
         With `hold` only `resume` ends the pause. Calls that would resume it wait for that, however long.
         If it is not saved within `deadline` seconds, that is `Unavailable`.
         """
-        await self._client.pause(ids=[self.id], hold=hold, deadline=deadline)
+        with self._open_call():
+            await self._client.pause(ids=[self.id], hold=hold, deadline=deadline)
 
     # `or_files_only` is off by default: BatchRequest.or_files_only in api/yard.proto says why.
     async def resume(
@@ -401,9 +403,10 @@ class AsyncSandbox(Uncopied):
         processes, which `or_files_only` accepts if they cannot be restored. With `salvaged`, a lost one gets its
         files as they were when its host crashed, and no processes. `services` says where those of its own now are.
         """
-        await self._client.resume(
-            ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged, services=services
-        )
+        with self._open_call():
+            await self._client.resume(
+                ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged, services=services
+            )
 
     async def wait_until_silent(self, timeout: float | None = None) -> bool:
         """Returns True once the sandbox's host has been silent for about two seconds. It may still come back.
@@ -418,6 +421,7 @@ class AsyncSandbox(Uncopied):
         The new one has another id, so it waits for no lease, unless this one has a network, a service or a forwarded
         port. Its `lost_calls` are those of this handle that the state lacks. This handle's open calls then raise
         SandboxLost, and another `recover` returns the same sandbox. Leaving `async with` destroys that too.
+        The keys of commands that had ended before the save stay behind, so a repeat in the new sandbox runs again.
 
         Args:
             replay: Make the lost calls again, and raise Diverged if an exit code or an output differs. The last ones
@@ -429,7 +433,8 @@ class AsyncSandbox(Uncopied):
 
     async def park(self) -> None:
         """Moves its memory to its host's disk until the next call. That is not a save."""
-        await self._client._batch("Park", [self.id], None, None)
+        with self._open_call():
+            await self._client._batch("Park", [self.id], None, None)
 
     async def destroy(self) -> None:
         """Removes the sandbox, and succeeds if it is gone. Its snapshots stay."""
@@ -437,6 +442,7 @@ class AsyncSandbox(Uncopied):
         await self._client.destroy(ids=[self.id] if self._recovery.is_handed_over else await self._with_heirs())
 
     def _target(self, key: str | None = None) -> Message:
+        self._history.note_call()
         return {"sandbox": self.id, "generation": self.generation, "key": key_or_new(key), "host": self.host}
 
     async def _call(
