@@ -12,7 +12,7 @@ Both columns are single runs from which under 10 core-seconds were stolen, on tw
 
 | | The limit | Before (16a5dea9) | After (0c206651) |
 |---|---|---|---|
-| **A group's wait:** half; 90%; the last, s | 1.9; 2.5; **3.3** | 6.2; 7.4; **10.6** | 3.9; 4.4; **5.8** |
+| **A group's wait:** half; 90%; the last, s | 1.9; 2.4; **3.3** | 6.2; 7.4; **10.6** | 3.9; 4.4; **5.8** |
 | **Until a sandbox is paused:** half; 90%; the last, s | **3.9** | 12.0; 17.0; **17.0** | 9.1; 13.4; **13.4** |
 | **Until it has answered again:** half; 90%; the last, s | **2.3** | 7.9; 8.4; **8.6** | 9.0; 9.4; **9.5** |
 | Fork 16 until answered: p50; p99, ms | | 142; 2,092 | 120; 852 |
