@@ -109,30 +109,31 @@ func TestLifeCycle(t *testing.T) {
 // A clone rests on how ext4 treats unwritten extents. Before Linux 6.15 the image server also has mounts to let go of.
 func TestALargeFileIsCloned(t *testing.T) {
 	ctx := patiently(t)
-	box := create(t, &api.Limits{MemoryMb: 200})
-	// The image's /fill is large enough. Reading all of it would take most of a minute under emulation.
-	sample := func() []byte {
-		sh(t, box, "{ head -c 9000 /fill; tail -c +3000001 /fill | head -c 9000; tail -c 9000 /fill; } >/sample")
-		data, err := box.Read(ctx, "/sample")
-		check(t, err)
-		return data
-	}
-	want := sample()
-	sh(t, box, "printf new 1<>/fill")
+	parent := create(t, &api.Limits{MemoryMb: 200})
+	sh(t, parent, "head -c 9000000 /dev/urandom >/large")
+	want, err := parent.Read(ctx, "/large")
+	check(t, err)
+	snapshot, err := parent.Snapshot(ctx)
+	check(t, err)
+	children, err := snapshot.Fork(ctx, 1)
+	check(t, err)
+	sh(t, children[0], "printf new 1<>/large")
 	copy(want, "new")
-	equal(t, fmt.Sprint(bytes.Equal(sample(), want)), "true")
 	server := onGuest(t, "pgrep -f ^forkyard-images")
-	equal(t, onGuest(t, "find /proc/"+server+"/fd -lname '*/fill' | wc -l"), "2") // it has the original open
+	equal(t, onGuest(t, "find /proc/"+server+"/fd -lname '*/large' | wc -l"), "2") // it has the original open
 	equal(t, onGuest(t, "journalctl -u forkyard-host | grep 'could not be cloned' || true"), "")
 
 	// An emulated daemon takes longer to start than its lease lasts, and a janitor would give the sandbox up meanwhile.
 	onGuest(t, "systemctl kill -s STOP forkyard-janitor; kill -9 $(pgrep -f 'forkyard .*--part daemon$')")
 	defer onGuest(t, "systemctl kill -s CONT forkyard-janitor")
-	_, err := box.Run(ctx, "sleep 100")
+	_, err = children[0].Run(ctx, "sleep 100")
 	equal(t, api.KindOf(err).String(), api.SandboxLost.String())
-	_, err = yard.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, Salvaged: true})
+	_, err = yard.Resume(ctx, client.Batch{Sandboxes: children, Salvaged: true})
 	check(t, err)
-	equal(t, fmt.Sprint(bytes.Equal(sample(), want)), "true")
+	got, err := children[0].Read(ctx, "/large")
+	if check(t, err); !bytes.Equal(got, want) {
+		t.Error("the salvaged file differs")
+	}
 	eventually(t, "the old image server has ended", func() bool { return onGuest(t, "ps -o stat= -p "+server+" | grep -v Z || true") == "" })
 }
 
