@@ -120,7 +120,7 @@ func TestALargeFileIsCloned(t *testing.T) {
 	sh(t, children[0], "printf new 1<>/large")
 	copy(want, "new")
 	server := onGuest(t, "pgrep -f ^forkyard-images")
-	equal(t, onGuest(t, "find /proc/"+server+"/fd -lname '*/large' | wc -l"), "2") // it has the original open
+	equal(t, onGuest(t, "find -L /proc/"+server+"/fd -maxdepth 1 -size 9000000c | wc -l"), "2") // it has the original open, by number
 	equal(t, onGuest(t, "journalctl -u forkyard-host | grep 'could not be cloned' || true"), "")
 
 	// An emulated daemon takes longer to start than its lease lasts, and a janitor would give the sandbox up meanwhile.
