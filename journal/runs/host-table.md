@@ -82,6 +82,14 @@ Each had 914 correct rollouts, and no wrong answer or `Interrupted`. Runs with t
 | C | 0c206651: clones, express slots, the warm resume, shapes | 9 | 3.9; 5.8 | 1.7 | 13.5; 9.5 | 1,058 | 0.9 |
 | C | 0c206651 | 2,302 | 44.1; 70.8 | 21.2 | 17.5; 40.9 | 770 | 28.3 |
 | D | 8182e0f2: more writes at once, a later backlog rule | 33 | 5.9; 7.8 | 2.3 | 14.1; 10.1 | 1,022 | 0.9 |
+| E | 7865d2df | 23 | 9.4; 18.2 | 5.5 | 16.9; 9.1 | 1,022 | 2.3 |
+| E | 338af04a: cheaper first writes, fixes | 17 | 3.7; 5.6 | 1.7 | 13.6; 10.1 | 1,064 | 0.6 |
+| E | 7865d2df | 82 | 15.4; 22.9 | 6.9 | 17.5; 8.7 | 974 | 7.2 |
+| E | 338af04a | 358 | 11.0; 14.5 | 4.4 | 15.5; 13.3 | 935 | 1.6 |
+| E | 7865d2df | 373 | 13.9; 21.8 | 6.6 | 22.4; 10.4 | 949 | 3.0 |
+| E | 338af04a | 72 | 5.3; 7.2 | 2.2 | 15.0; 10.6 | 1,022 | 1.2 |
+
+In the three runs of 338af04a, 1%, 26% and 11% of the grades, which run with no bound, lost more time than the default `max_lost` allows.
 
 **Our wrong guess.** We had blamed [the slowdown since 0.2.0](cost-of-c8c979a7.md) on the CPU time of the meter of lost time. The profiles of the four runs on A show no such cost: the daemon's packages differ by a few percent.
 The slow run of 16a5dea9 evicted memory that was in use, and admission then held forks for 14 s while 20 cores were busy.
