@@ -81,11 +81,11 @@ func (s notingStore) note(ctx context.Context, bytes int, err error) {
 func (h *Host) writer() blob.Store { return notingStore{h.config.Store, &h.store} }
 
 // keepProbingWrites runs apart from the other probe, which may be waiting for a write.
+// Any write, also the probe's own, spares one turn, so writes are at most probeInterval apart.
 func (h *Host) keepProbingWrites() {
-	for delay := failingInterval; sleep(h.life, delay); delay = probeInterval {
+	for delay := failingInterval; sleep(h.life, delay); delay = probeInterval / 2 {
 		if h.storeProblem() == "" && !h.store.WasWritten() {
 			h.probeWrites()
-			h.store.WasWritten() // the probe's own write does not spare the next one
 		}
 	}
 }
