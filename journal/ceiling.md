@@ -45,15 +45,7 @@ accepts and ignores.
 
 **The guard can still be late.** In one run of CI, at a load of 170 to 350 and with up to 40% of the machine's CPU stolen, two fault tests saw a host at 545 and 561 MiB where 544 is the most allowed. No sandbox was harmed.
 The cause was not proved. The guard set its quota before it froze anything, and counted its sleep from after that. At that load, setting a quota took 14 ms at p99 and 30 at worst, in 240 tries, of the 50 that the guard allows for.
-It now freezes first, and counts its sleep from the reading.
-
-The quota left too little slack on a small host. Seven programs that each fill 96 MiB took a ceiling of 512 MiB to its freeze in a quarter of a second. With the daemon stopped once for 300 ms, at six points on the way,
-they reached 658 to 703 MiB, in 6 runs of 6. So for 3 s after memory has quickly grown by a quarter of the ceiling, with less than 512 MiB of room left, the quota now allows for 400 ms (`sandbox/surge.go`). The same runs then reached 472 to 513 MiB,
-and growth to the freeze took 1.5 s. A longer allowance at all times would have taken most of a large host's cores from it. Ceilings above about 3.5 GiB are frozen before their room is that small.
-We first counted any growth by a quarter of the room, and every end of a freeze. A host that stays full then had the low quota for good: `TestAnOverfullHostMakesProgress` took 185 s for its rounds in place of 76. It now takes 99, at a higher load.
-So after the first surge a full host has only the usual quota.
-Reading found two more waits in the guard's own loop, and both have left it: evicting a base, which waits for its readers, and restoring the priority of each sandbox that it had frozen, before it froze the next.
-We do not know which of the three CI met. The quota is never under a quarter of a core, so a guard that is away for over about 300 ms just before the freeze is still late.
+It now freezes first, and counts its sleep from the reading. A guard that gets no core for longer than 50 ms is late all the same.
 
 **That is open, as MEM-15.** Seven programs that each fill 96 MiB took a ceiling of 512 MiB to its freeze in a quarter of a second. With the daemon stopped once for 300 ms on the way, they reached 658 to 703 MiB, in 6 runs of 6.
 The guard's loop also has two waits of its own: evicting a base waits for its readers, and it restores the priority of each sandbox that it had frozen before it freezes the next. We do not know which of these CI met.
