@@ -49,7 +49,7 @@ It now freezes first, and counts its sleep from the reading. A guard that gets n
 
 **That is open, as MEM-15.** Seven programs that each fill 96 MiB took a ceiling of 512 MiB to its freeze in a quarter of a second. With the daemon stopped once for 300 ms on the way, they reached 658 to 703 MiB, in 6 runs of 6.
 The guard's loop also has two waits of its own: evicting a base waits for its readers, and it restores the priority of each sandbox that it had frozen before it freezes the next. We do not know which of these CI met.
-A prototype took both out of the loop, and let the quota allow for 400 ms during the 3 s after memory had quickly grown by a quarter of the ceiling. The same runs then reached 472 to 513 MiB.
+A prototype (fe00b686) took both out of the loop, and let the quota allow for 400 ms during the 3 s after memory had quickly grown by a quarter of the ceiling. The same runs then reached 472 to 513 MiB.
 It was not taken, as the fault tests had not run on it, and the rounds of `TestAnOverfullHostMakesProgress` took 99 s in place of 76, though at a higher load.
 
 ## A wrong turn
