@@ -49,14 +49,11 @@ type Client struct {
 	warn         warner
 	interceptors []connect.Interceptor
 
-	feeds       feeds
-	silentHosts silentHosts
-	surplus     surplus
+	feeds feeds
 
 	acceptsInterrupted bool
 	uncheckedKeys      bool
 	plainHTTP          bool
-	withoutRecovery    bool
 	// abandoning counts the forks that are being undone or destroyed in the background.
 	abandoning atomic.Int32
 }

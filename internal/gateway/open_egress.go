@@ -10,25 +10,18 @@ import (
 	"github.com/forkyard/forkyard/api/apiconnect"
 )
 
-// yardService is the whole Yard service.
-type yardService struct {
-	*Gateway
-	*silences
-}
-
 // yard returns the Yard service under the operator's rules.
 func (g *Gateway) yard() apiconnect.YardHandler {
-	whole := yardService{g, &silences{gateway: g}}
 	if g.noOpenEgress {
-		return listedEgressOnly{whole}
+		return listedEgressOnly{g}
 	}
-	return whole
+	return g
 }
 
 // listedEgressOnly gives no sandbox open egress, but for the steps of a build.
 //
 // It refuses, and does not narrow: a task whose downloads failed would be scored.
-type listedEgressOnly struct{ yardService }
+type listedEgressOnly struct{ *Gateway }
 
 func (g listedEgressOnly) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResponse, error) {
 	if req.BuildStep {

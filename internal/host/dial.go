@@ -35,7 +35,6 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 		if err != nil {
 			return err
 		}
-		in.Sandbox.Commands().Numbers.Skip()
 		conn = &forwarded{Conn: conn, beforeClose: sync.OnceFunc(func() {
 			if gatewayIsGone(ctx) {
 				in.Sandbox.Commands().NoteCut()

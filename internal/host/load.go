@@ -6,7 +6,6 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 // GetLoad implements Host.
@@ -57,6 +56,6 @@ func (h *Host) currentLoad(ctx context.Context) *api.Load {
 func (h *Host) report() {
 	for h.life.Err() == nil {
 		h.load.Store(h.currentLoad(h.life))
-		tick.Sleep(h.life, ledger.RenewInterval/2)
+		sleep(h.life, ledger.RenewInterval/2)
 	}
 }

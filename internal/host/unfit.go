@@ -9,7 +9,6 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
-	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 // A host whose disk fails, or that alone is cut from the store, looks idle, and would get all new work. So it refuses
@@ -27,7 +26,7 @@ func (h *Host) awaitDisk(ctx context.Context) bool {
 }
 
 func (h *Host) watchDisk() {
-	for tick.Sleep(h.life, health.DiskProbeInterval) {
+	for sleep(h.life, health.DiskProbeInterval) {
 		h.disk.Probe()
 	}
 }

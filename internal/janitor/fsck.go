@@ -235,7 +235,7 @@ func (j *Janitor) checkView(ctx context.Context, v view, quick bool, found func(
 		}
 		return !listed
 	})
-	s, err := j.takeSurvey(ctx, reader, records, func(pack.ID) bool { return true }, nil)
+	s, err := j.takeSurvey(ctx, reader, records, func(pack.ID) bool { return true })
 	if err != nil {
 		return err
 	}

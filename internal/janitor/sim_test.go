@@ -47,8 +47,6 @@ type process struct {
 	rand   *rand.Rand
 	ledger *ledger.Ledger
 	store  blob.Store
-	// lease is zero unless it is a host with a long one.
-	lease time.Duration
 
 	// These are guarded by world.mu.
 	op     string    // what its main loop is doing

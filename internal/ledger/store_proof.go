@@ -45,12 +45,13 @@ type storeProof struct {
 	doubted atomic.Pointer[uint64]
 	// movedRev is the revision of storeMovedKey that it was last held for.
 	movedRev atomic.Pointer[int64]
-	// era is as etcd last gave it.
-	era atomic.Pointer[uint64]
+	// stored and era are as etcd last gave them.
+	stored atomic.Uint64
+	era    atomic.Pointer[uint64]
 	// takenEra is that of the last TakeOver.
 	takenEra atomic.Uint64
 	asks     asks
-	newest   newestObjects
+	saved    savedWitnesses
 }
 
 func (p *storeProof) hold(m StoreMark) {

@@ -68,20 +68,19 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		copied, readAt := rt.pager.CopiedBytes(), time.Now()
+		copied := rt.pager.CopiedBytes()
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
 		memory.Private += rt.PagingBytes()
 		capacity := rt.memoryCapacity()
 		rt.private.Store(memory.Private)
 		rt.allowReadAhead(memory.Private, copied)
-		// The freeze comes first. A quota is set under a lock for the whole machine, and an eviction waits for its base's readers.
-		g.step(memory.Private, capacity)
-		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
 		rt.pager.Relieve()
-		// Look again before half the room can be gone, counted from the reading.
+		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
+		g.step(memory.Private, capacity)
+		// Look again before half the room can be gone.
 		room := float64(min(capacity, Stretched(capacity)-min(rt.SharedBytes(), capacity))) - float64(memory.Private)
 		seconds := room / 2 / coreFillRate / cmp.Or(g.cores, float64(runtime.NumCPU()))
-		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second))-time.Since(readAt), 2*time.Millisecond))
+		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), 2*time.Millisecond))
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
-	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -31,11 +30,18 @@ type longJob struct {
 func (rt *Runtime) watchLongJobs(ctx context.Context) {
 	var jobs map[*run]longJob
 	var allCPU time.Duration
-	for last := time.Now(); tick.Sleep(ctx, longJobInterval); {
+	ticker := time.NewTicker(longJobInterval)
+	defer ticker.Stop()
+	for last := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
 		elapsed, before := time.Since(last), jobs
 		last, jobs = time.Now(), map[*run]longJob{}
 		others := -allCPU
-		allCPU = rt.cfg.Ceiling.CPUTime()
+		allCPU = time.Duration(rt.cfg.Ceiling.CPUMicros()) * time.Microsecond
 		others += allCPU
 		var known []*run
 		for _, s := range rt.list() {
@@ -45,7 +51,7 @@ func (rt *Runtime) watchLongJobs(ctx context.Context) {
 			}
 			was, seen := before[r]
 			job := longJob{
-				cpu:    r.jail.Cgroup().CPUTime(),
+				cpu:    time.Duration(r.jail.Cgroup().CPUMicros()) * time.Microsecond,
 				wanted: r.runnable(min(int(s.limits.Cpus), runtime.NumCPU())), turnEnds: was.turnEnds,
 			}
 			if jobs[r] = job; seen {

@@ -20,7 +20,6 @@ const (
 	SnapshotAcked   = "snapshot acknowledged"
 	Preempted       = "resume all until answered"
 	StormAnswered   = "storm until answered"
-	Paused          = "pause all until saved"
 )
 
 // Depth names the histogram of cold resumes at the end of a chain.
@@ -105,7 +104,6 @@ type Report struct {
 	Figures map[string]Number     `json:"figures"`
 	Times   map[string]*Histogram `json:"times"`
 	Groups  []Group               `json:"groups"`
-	Phases  map[string]*Phase     `json:"phases,omitempty"`
 
 	mu sync.Mutex
 }
@@ -213,7 +211,6 @@ func (r *Report) Merge(other *Report) error {
 	for name, h := range other.Times {
 		r.histogram(name).merge(h)
 	}
-	r.mergePhases(other)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package governor
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -27,10 +26,9 @@ const (
 )
 
 // carryOut starts a plan's actions, and waits for none.
-func (l *loop) carryOut(plan policy.Plan, members []*member) {
+func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 	l.runtime.LimitMemory(plan.Capacity)
-	l.runtime.LimitUnwritten(plan.MostUnwritten)
-	l.runtime.SpareCores(plan.CoresBusy)
+	l.runtime.RationReturns(plan.Returns)
 	l.runtime.SlowFloods(plan.Shared)
 	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
 		go func() {
@@ -39,11 +37,7 @@ func (l *loop) carryOut(plan policy.Plan, members []*member) {
 		}()
 	}
 	for _, action := range plan.Actions {
-		var m *member
-		if i, ok := slices.BinarySearchFunc(members, action.Sandbox, func(m *member, id policy.ID) int { return cmp.Compare(m.id, id) }); ok {
-			m = members[i]
-		}
-		switch action.Verb {
+		switch m := members[action.Sandbox]; action.Verb {
 		case policy.DropCopies:
 			l.once(&l.droppingCopies, action, func() {
 				l.config.Chunks.DropPages()

@@ -34,8 +34,6 @@ type attachment struct {
 	expected snapshot.FileSet // never changed, only replaced
 	large    []*node          // the large files that were its alone when they were read
 	packs    []pack.ID        // that it reaches
-	// mayHaveLarge is as Attachment.MayHaveLargeFiles.
-	mayHaveLarge bool
 }
 
 // The root of a volume always has an empty directory. See Attachment.Empty.
@@ -50,18 +48,18 @@ func (fs *filesystem) addEmptyLocked() {
 	fs.openLocked(fs.addLocked(Target{Volume: fs.volume, Value: emptyName}, top, &listing{}, nil))
 }
 
-// attach counts a user of target.
-func (fs *filesystem) attach(target Target) (Attached, error) {
+// attach counts a user of target, and returns the names of its layers from the top down.
+func (fs *filesystem) attach(target Target) ([]string, error) {
 	fs.mu.Lock()
 	if a := fs.byTarget[target]; a != nil {
 		defer fs.mu.Unlock()
-		return Attached{fs.openLocked(a), a.mayHaveLarge}, nil
+		return fs.openLocked(a), nil
 	}
 	fs.mu.Unlock()
 
 	top := madeUp("")
 	if err := top.Dir.Unmarshal([]byte(target.Value)); err != nil {
-		return Attached{}, err
+		return nil, err
 	}
 	var views []view
 	packs := top.Dir.Packs()
@@ -69,9 +67,8 @@ func (fs *filesystem) attach(target Target) (Attached, error) {
 		views = fs.cut(top.Dir)
 	}
 	var d *difference
-	large := top.Dir.DataBytes() >= snapshot.LeastCloned
 	if views != nil {
-		d, large = fs.differ(views, packs), slices.ContainsFunc(views[:systemLayer], view.mayHaveLargeFiles)
+		d = fs.differ(views, packs)
 	}
 
 	fs.mu.Lock()
@@ -88,8 +85,7 @@ func (fs *filesystem) attach(target Target) (Attached, error) {
 	default:
 		a = fs.addLayersLocked(target, top, views, packs)
 	}
-	a.mayHaveLarge = large
-	return Attached{fs.openLocked(a), large}, nil
+	return fs.openLocked(a), nil
 }
 
 func (fs *filesystem) addLayersLocked(target Target, top snapshot.Entry, views []view, packs []pack.ID) *attachment {

@@ -3,9 +3,6 @@ package lazyfs
 import (
 	"maps"
 	"runtime/debug"
-	"slices"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // A file's node outlives the kernel's inode, which saves work and tells which files are usually read. But sandboxes choose how many
@@ -54,11 +51,10 @@ func (fs *filesystem) sweep() {
 }
 
 // noteCopy keeps a file's node id. Every copy-up lists the original's extended attributes, and then stores its id.
-func (fs *filesystem) noteCopy(req *fuse.InHeader, c call) {
+func (fs *filesystem) noteCopy(id uint64) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	delete(fs.tries, try{req.Pid, req.NodeId})
-	if n := fs.nodes[req.NodeId]; n != nil {
-		n.copied, n.bare = true, n.bare || !slices.Contains(copyingCalls, c.nr)
+	if n := fs.nodes[id]; n != nil {
+		n.copied = true
 	}
 }

@@ -2,7 +2,6 @@ package pager
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -132,7 +131,6 @@ func (s *Space) fork(fd int) {
 		g.reap()
 	}
 	child.inherited, s.forked = true, true
-	child.versions, s.ownVersion = s.versions, rand.Uint64()
 	s.seenMu.Lock()
 	for start, state := range s.seen {
 		child.seen[start] = &windowState{present: state.present}

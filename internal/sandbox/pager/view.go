@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
@@ -116,7 +115,7 @@ func (v *View) Contents() Contents {
 // compareWritten gives back to the base the pages that have been written, and ended as they began or within a delta
 // of that. Such is the lot of most pages of an interpreter that counts references.
 func (st *Stopped) compareWritten(_ context.Context, b batch) error {
-	_, changes, giveBack, err := st.read(b, tracee.ReadRanges)
+	_, changes, giveBack, err := st.read(b)
 	giveBack()
 	st.space.commit(slices.DeleteFunc(changes, func(c change) bool { return !c.near() }))
 	return err
@@ -127,8 +126,7 @@ func InBulk(ctx context.Context) context.Context { return pagecache.InBulk(ctx) 
 
 // Read copies Offloaded pages into data, end to end.
 func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
-	// Many ranges lie in one piece, and are best read together. So are the slots of neighbouring pieces.
-	var fromDisk []slotRead
+	// Many ranges lie in one piece, and are best read together.
 	var p piece
 	var addrs []uint64
 	flush := func() error {
@@ -136,8 +134,7 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 			return nil
 		}
 		size := len(addrs) * pageSize
-		slots, err := v.group.readAllButSlots(ctx, p, addrs, data[:size])
-		fromDisk = append(fromDisk, slots...)
+		err := v.group.read(ctx, p, addrs, data[:size])
 		data = data[size:]
 		addrs = nil
 		return err
@@ -153,10 +150,7 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 			addrs = append(addrs, addr)
 		}
 	}
-	if err := flush(); err != nil {
-		return err
-	}
-	return v.group.disk.read(ctx, fromDisk)
+	return flush()
 }
 
 // Release lets the View's slots on disk be used again.

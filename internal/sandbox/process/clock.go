@@ -113,43 +113,24 @@ func readSched(tid int) (lastRan int64, switches uint64) {
 
 // A schedClock converts from the scheduler's clocks, of which each CPU has its own. They stand still while time
 // is stolen, so a converted time may be late but is never early. Use one for a moment only.
-type schedClock struct {
-	offsets map[int]int64 // by CPU
-	// converted has its results, and earlier those of the clock before it. Those are late by less, as less had been stolen.
-	converted, earlier map[schedTime]int64
-}
-
-// A schedTime is a time on one CPU's clock.
-type schedTime struct {
-	cpu int
-	ns  int64
-}
-
-// next returns a clock for a later moment, on which the sleeps that c has seen do not seem to begin later and later.
-func (c *schedClock) next() schedClock { return schedClock{earlier: c.converted} }
+type schedClock map[int]int64
 
 // asleepSince returns when an observed thread blocked, or false if that is unknown.
 func (c *schedClock) asleepSince(o observation) (int64, bool) {
 	if o.lastRan == 0 {
 		return 0, false
 	}
-	if c.offsets == nil {
-		c.offsets, c.converted = map[int]int64{}, map[schedTime]int64{}
+	if *c == nil {
+		*c = schedClock{}
 	}
-	at := schedTime{o.cpu, o.lastRan}
-	since, ok := c.earlier[at]
+	offset, ok := (*c)[o.cpu]
 	if !ok {
-		offset, ok := c.offsets[o.cpu]
-		if !ok {
-			if offset, ok = schedOffset(o.cpu); !ok {
-				return 0, false
-			}
-			c.offsets[o.cpu] = offset
+		if offset, ok = schedOffset(o.cpu); !ok {
+			return 0, false
 		}
-		since = o.lastRan + offset
+		(*c)[o.cpu] = offset
 	}
-	c.converted[at] = since
-	return since, true
+	return o.lastRan + offset, true
 }
 
 // schedOffset reads a CPU's scheduler clock by running there.

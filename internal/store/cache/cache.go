@@ -90,9 +90,7 @@ type Cache struct {
 	damage     damage
 	distance   distance
 	runs       runs
-	// fetchedAhead is for PrefetchWide.
-	fetchedAhead allowance
-	otherCopy    atomic.Pointer[OtherCopy]
+	otherCopy  atomic.Pointer[OtherCopy]
 
 	storeSlots, prefetchSlots, wideSlots, decodeSlots chan struct{}
 
@@ -130,7 +128,7 @@ func New(cfg Config) (*Cache, error) {
 		mirror:        newMirror(cfg.Dir, cmp.Or(cfg.MaxBytes, defaultMaxBytes)),
 		flights:       flights{byPack: map[pack.ID][]*flight{}, maxHeld: memoryBytes / 2},
 		decodeSlots:   make(chan struct{}, runtime.GOMAXPROCS(0)),
-		wideSlots:     make(chan struct{}, max(reads, defaultMaxStoreReads)/wideShare),
+		wideSlots:     make(chan struct{}, wideReads),
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}

@@ -24,7 +24,6 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/bench"
 	"github.com/forkyard/forkyard/internal/bench/report"
-	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/test/faults/check"
 	"github.com/forkyard/forkyard/test/faults/load"
 	"github.com/forkyard/forkyard/test/faults/record"
@@ -32,18 +31,16 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "faults", SilenceUsage: true}
-	checking := &cobra.Command{
+	root.AddCommand(recordCommand(), &cobra.Command{
 		Use: "check FILE...", Short: "Hold a record, and any list of its faults, against the promises", Args: cobra.MinimumNArgs(1),
-	}
-	lease := checking.Flags().Duration("lease", ledger.DefaultLease, "the hosts' --host-lease, which sets the limit on a failover")
-	checking.RunE = func(_ *cobra.Command, args []string) error { return judge(args, *lease) }
-	root.AddCommand(recordCommand(), checking)
+		RunE: func(_ *cobra.Command, args []string) error { return judge(args) },
+	})
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
 }
 
-func judge(paths []string, lease time.Duration) error {
+func judge(paths []string) error {
 	var ops []record.Op
 	for _, path := range paths {
 		more, err := record.Read(path)
@@ -52,7 +49,7 @@ func judge(paths []string, lease time.Duration) error {
 		}
 		ops = append(ops, more...)
 	}
-	report := check.WithLease(ops, lease)
+	report := check.Check(ops)
 	fmt.Println(report)
 	if len(report.Violations) > 0 {
 		return errors.New("promises were broken")
