@@ -156,6 +156,7 @@ linters:
             - github.com/forkyard/forkyard/internal/panics
             - github.com/forkyard/forkyard/internal/store
             - github.com/forkyard/forkyard/internal/sandbox/budget
+            - github.com/forkyard/forkyard/internal/sandbox/disk/images
             - github.com/forkyard/forkyard/internal/sandbox/lazyfs
         pager:
           files: ["**/internal/sandbox/pager/**", "!$test", "!**/*test/*.go"]

@@ -78,10 +78,11 @@ faults: build
 	@scripts/install.sh debian $(TEST_PACKAGES)
 	go test -tags ceph -count=1 -v -timeout 30m ./test/faults $(FAULT_FLAGS)
 
-# What takes too long for CI: the chain 1,000 deep, a bug planted for each promise, clocks that jump, double faults, twelve hours later, and the S3 client on Ceph.
+# What takes too long for CI: the chain 1,000 deep, a bug planted for each promise, clocks that jump, double faults, twelve hours later, the faults with the default lease, and the S3 client on Ceph.
 faults-slow: build
 	@scripts/install.sh debian $(TEST_PACKAGES)
 	go test -tags ceph,slow -count=1 -v -timeout 90m ./test/faults -run 'ClocksJump|SecondFault|SlowingTheStore|LongPause|DeepChain|Planted|TwelveHours'
+	go test -tags ceph,slow -count=1 -v -timeout 90m ./test/faults -lease 30s -run 'Schedule|Failover|LoseNothing|Destroyed|MidSnapshot|UnderFaults'
 	go test -tags ceph -count=1 -timeout 30m ./internal/store/blob/...
 
 # The tests of open bugs that CI leaves out. KNOWN chooses among them by name.
@@ -155,7 +156,7 @@ model:
 	test/model/check.sh
 	test/model/simulate.sh
 
-RIGS := scripts/rig.py scripts/host_rig.py $(wildcard scripts/slice*.py)
+RIGS := scripts/rig.py scripts/host_rig.py scripts/where.py $(wildcard scripts/slice*.py) $(wildcard scripts/fleet*.py) deploy/sample.py
 lint: linter venv
 	golangci-lint run
 	cd sdk/python && $(VENV)/bin/ruff check && $(VENV)/bin/ruff format --check && $(VENV)/bin/mypy

@@ -495,6 +495,8 @@ type HostBatch struct {
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// For Pause: as in BatchRequest.
 	Hold bool `protobuf:"varint,20,opt,name=hold,proto3" json:"hold,omitempty"`
+	// For Pause: it is for Yard.Hold, so the answer does not wait for the saves. A host of 0.2.0 waits for them.
+	Detached bool `protobuf:"varint,240,opt,name=detached,proto3" json:"detached,omitempty"`
 	// For Park: as in BatchRequest.
 	Offload bool `protobuf:"varint,25,opt,name=offload,proto3" json:"offload,omitempty"`
 	// For Resume: as in BatchRequest.
@@ -517,6 +519,8 @@ type HostBatch struct {
 	Copies []*RecordCopy `protobuf:"bytes,170,rep,name=copies,proto3" json:"copies,omitempty"`
 	// For Destroy: they have no tombstones. Any that another call is using is left alone, and is MOVED.
 	IfIdle bool `protobuf:"varint,171,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	// For Destroy, from level 4: those that have their `generations` are ended and recorded as lost, and no record is deleted.
+	GivesUp bool `protobuf:"varint,230,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
 	// For Pause and Resume: those that the call names. A sandbox that no longer has them is NOT_FOUND.
 	Labels map[string]string `protobuf:"bytes,172,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For Resume: as in BatchRequest.
@@ -598,6 +602,13 @@ func (x *HostBatch) GetHold() bool {
 	return false
 }
 
+func (x *HostBatch) GetDetached() bool {
+	if x != nil {
+		return x.Detached
+	}
+	return false
+}
+
 func (x *HostBatch) GetOffload() bool {
 	if x != nil {
 		return x.Offload
@@ -671,6 +682,13 @@ func (x *HostBatch) GetCopies() []*RecordCopy {
 func (x *HostBatch) GetIfIdle() bool {
 	if x != nil {
 		return x.IfIdle
+	}
+	return false
+}
+
+func (x *HostBatch) GetGivesUp() bool {
+	if x != nil {
+		return x.GivesUp
 	}
 	return false
 }
@@ -988,14 +1006,15 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc6\b\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xff\b\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
 	"\x05queue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x121\n" +
 	"\x06waited\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
-	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x18\n" +
+	"\x04hold\x18\x14 \x01(\bR\x04hold\x12\x1b\n" +
+	"\bdetached\x18\xf0\x01 \x01(\bR\bdetached\x12\x18\n" +
 	"\aoffload\x18\x19 \x01(\bR\aoffload\x12\"\n" +
 	"\ror_files_only\x18$ \x01(\bR\vorFilesOnly\x12 \n" +
 	"\vincarnation\x18B \x01(\tR\vincarnation\x12\x1c\n" +
@@ -1006,7 +1025,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\bdeadline\x18\x82\x01 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1b\n" +
 	"\bsalvaged\x18\x83\x01 \x01(\bR\bsalvaged\x120\n" +
 	"\x06copies\x18\xaa\x01 \x03(\v2\x17.forkyard.v1.RecordCopyR\x06copies\x12\x18\n" +
-	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12;\n" +
+	"\aif_idle\x18\xab\x01 \x01(\bR\x06ifIdle\x12\x1a\n" +
+	"\bgives_up\x18\xe6\x01 \x01(\bR\agivesUp\x12;\n" +
 	"\x06labels\x18\xac\x01 \x03(\v2\".forkyard.v1.HostBatch.LabelsEntryR\x06labels\x12J\n" +
 	"\vgenerations\x18\xad\x01 \x03(\v2'.forkyard.v1.HostBatch.GenerationsEntryR\vgenerations\x12A\n" +
 	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x1aK\n" +

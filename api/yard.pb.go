@@ -236,7 +236,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -289,7 +289,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{80, 0}
 }
 
 type Empty struct {
@@ -1874,6 +1874,7 @@ type ForkRequest struct {
 	//
 	//	*ForkRequest_Snapshot
 	//	*ForkRequest_Image
+	//	*ForkRequest_Replaces
 	Source isForkRequest_Source `protobuf_oneof:"source"`
 	Count  uint32               `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// Set fields replace the source's; env and labels are merged.
@@ -1964,6 +1965,15 @@ func (x *ForkRequest) GetImage() string {
 		}
 	}
 	return ""
+}
+
+func (x *ForkRequest) GetReplaces() *Replaced {
+	if x != nil {
+		if x, ok := x.Source.(*ForkRequest_Replaces); ok {
+			return x.Replaces
+		}
+	}
+	return nil
 }
 
 func (x *ForkRequest) GetCount() uint32 {
@@ -2062,9 +2072,142 @@ type ForkRequest_Image struct {
 	Image string `protobuf:"bytes,3,opt,name=image,proto3,oneof"`
 }
 
+type ForkRequest_Replaces struct {
+	Replaces *Replaced `protobuf:"bytes,230,opt,name=replaces,proto3,oneof"`
+}
+
 func (*ForkRequest_Snapshot) isForkRequest_Source() {}
 
 func (*ForkRequest_Image) isForkRequest_Source() {}
+
+func (*ForkRequest_Replaces) isForkRequest_Source() {}
+
+// Replaced names a sandbox to recover, from level 4. The fork's one child starts from its last acknowledged state, with its labels, its
+// spec and its time to live, and it is destroyed in the same transaction. Do not abandon such a fork: that state may be nowhere else.
+// One that has a network or a service is first ended by its host, or else the call is UNAVAILABLE until that is fenced.
+type Replaced struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	// As in Target.
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The caller has forwarded one of its ports, so it is treated as one with a network.
+	Forwarded bool `protobuf:"varint,3,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// The caller will make the lost calls again. For one with a network, a service or a forwarded port that is INVALID.
+	ToReplay      bool `protobuf:"varint,4,opt,name=to_replay,json=toReplay,proto3" json:"to_replay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replaced) Reset() {
+	*x = Replaced{}
+	mi := &file_api_yard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replaced) ProtoMessage() {}
+
+func (x *Replaced) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
+func (*Replaced) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Replaced) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *Replaced) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Replaced) GetForwarded() bool {
+	if x != nil {
+		return x.Forwarded
+	}
+	return false
+}
+
+func (x *Replaced) GetToReplay() bool {
+	if x != nil {
+		return x.ToReplay
+	}
+	return false
+}
+
+type Silence struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sandboxes []string               `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	// The message only shows that the gateway is alive.
+	Unchanged     bool `protobuf:"varint,2,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_api_yard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Silence) GetSandboxes() []string {
+	if x != nil {
+		return x.Sandboxes
+	}
+	return nil
+}
+
+func (x *Silence) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
+}
 
 // A Graft replaces what is at a path with a file or a directory of another snapshot or image. It copies nothing.
 type Graft struct {
@@ -2083,7 +2226,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2238,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2251,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Graft) GetPath() string {
@@ -2176,7 +2319,7 @@ type DeleteSnapshotsRequest struct {
 
 func (x *DeleteSnapshotsRequest) Reset() {
 	*x = DeleteSnapshotsRequest{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2331,7 @@ func (x *DeleteSnapshotsRequest) String() string {
 func (*DeleteSnapshotsRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2344,7 @@ func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
@@ -2227,7 +2370,7 @@ type DeleteSnapshotsResponse struct {
 
 func (x *DeleteSnapshotsResponse) Reset() {
 	*x = DeleteSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2382,7 @@ func (x *DeleteSnapshotsResponse) String() string {
 func (*DeleteSnapshotsResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2395,7 @@ func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteSnapshotsResponse) GetMore() bool {
@@ -2278,7 +2421,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2433,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2446,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewRunRequest) GetName() string {
@@ -2354,7 +2497,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2509,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2522,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Renewal) GetAt() *timestamppb.Timestamp {
@@ -2415,7 +2558,7 @@ type DeclareRestoreRequest struct {
 
 func (x *DeclareRestoreRequest) Reset() {
 	*x = DeclareRestoreRequest{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2570,7 @@ func (x *DeclareRestoreRequest) String() string {
 func (*DeclareRestoreRequest) ProtoMessage() {}
 
 func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2583,7 @@ func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRestoreRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeclareRestoreRequest) GetKey() string {
@@ -2466,7 +2609,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2621,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2634,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -2511,7 +2654,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2666,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2679,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -2566,7 +2709,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2721,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2734,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -2632,7 +2775,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2787,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2800,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -2684,7 +2827,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2839,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2852,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2741,7 +2884,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2896,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2909,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -2837,7 +2980,7 @@ type BatchRequest struct {
 	// Off, as ending those is what Resume is for. Turn it on to get a sandbox ready for a client that has no say in either. It gains no
 	// speed. See journal/bugs/e2b-connect-ends-hold.md.
 	AsACall bool `protobuf:"varint,70,opt,name=as_a_call,json=asACall,proto3" json:"as_a_call,omitempty"`
-	// For Pause: it ends within this time, and saves small sandboxes first. Those that it has not saved are Unavailable. They run on,
+	// For Pause: it ends within this time, and saves whole groups of siblings, the smallest first. Those that it has not saved are Unavailable. They run on,
 	// unless their commit was on its way.
 	Deadline *durationpb.Duration `protobuf:"bytes,130,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// For Resume: a lost sandbox starts with its salvaged files and no processes, or is Invalid if it has none.
@@ -2857,7 +3000,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3012,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3025,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -3014,7 +3157,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3169,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3182,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -3089,7 +3232,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3244,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3257,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Outcome) GetId() string {
@@ -3182,7 +3325,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3337,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3350,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -3254,7 +3397,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3409,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3422,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -3320,7 +3463,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3475,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3488,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -3371,7 +3514,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3526,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3539,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -3417,7 +3560,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3572,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3585,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -3492,7 +3635,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3647,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3660,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -3588,7 +3731,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3743,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3756,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -3664,7 +3807,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3819,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3832,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -3779,7 +3922,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3934,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3947,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -3859,7 +4002,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +4014,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +4027,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -3903,7 +4046,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4058,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4071,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -3958,7 +4101,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4113,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4126,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -4037,7 +4180,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4192,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4205,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4181,7 +4324,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4336,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4349,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -4225,7 +4368,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4380,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4393,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -4279,7 +4422,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4434,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4447,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HostStatus) GetName() string {
@@ -4398,14 +4541,16 @@ type Load struct {
 	// The highest memory limit that it can honour for one sandbox.
 	MostSandboxMemory uint64 `protobuf:"varint,40,opt,name=most_sandbox_memory,json=mostSandboxMemory,proto3" json:"most_sandbox_memory,omitempty"`
 	// Its own disk fails, so it takes no sandboxes.
-	DiskFails     bool `protobuf:"varint,81,opt,name=disk_fails,json=diskFails,proto3" json:"disk_fails,omitempty"`
+	DiskFails bool `protobuf:"varint,81,opt,name=disk_fails,json=diskFails,proto3" json:"disk_fails,omitempty"`
+	// How many sandboxes it has been asked to pause or resume, and has yet to answer for.
+	Moving        uint32 `protobuf:"varint,240,opt,name=moving,proto3" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4562,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4575,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -4580,6 +4725,13 @@ func (x *Load) GetDiskFails() bool {
 	return false
 }
 
+func (x *Load) GetMoving() uint32 {
+	if x != nil {
+		return x.Moving
+	}
+	return 0
+}
+
 type EvictRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only what this sandbox's saved state reaches; empty means everything.
@@ -4591,7 +4743,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4755,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4768,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -4643,7 +4795,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4655,7 +4807,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,7 +4820,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -4697,7 +4849,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4861,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4874,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CollectRequest) GetHold() bool {
@@ -4762,7 +4914,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +4926,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4787,7 +4939,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -4847,7 +4999,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +5011,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4872,7 +5024,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -4908,7 +5060,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4920,7 +5072,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4933,7 +5085,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -4998,14 +5150,16 @@ type GuestResponse struct {
 	// For Input: how long the host had the call, for example while the command was not reading. The rest of the call's time was spent on the way.
 	HandledUs *int64 `protobuf:"varint,200,opt,name=handled_us,json=handledUs,proto3,oneof" json:"handled_us,omitempty"`
 	// For an Input with delayed_us whose command has ended: this replaces Exit.stalled, and may say that the command is interrupted.
-	Stalled       *Stalled `protobuf:"bytes,201,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled *Stalled `protobuf:"bytes,201,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// From level 4, each sandbox numbers the calls that change it, from 1. It is zero for a repeat. See ListCommandsResponse.started_from.
+	Number        uint64 `protobuf:"varint,230,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5017,7 +5171,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5030,7 +5184,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -5052,6 +5206,13 @@ func (x *GuestResponse) GetStalled() *Stalled {
 		return x.Stalled
 	}
 	return nil
+}
+
+func (x *GuestResponse) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 type ExecRequest struct {
@@ -5115,15 +5276,18 @@ type ExecRequest struct {
 	// A bound on Stalled.since_start_us. A command that loses more is INTERRUPTED, whatever its exit code. While it runs, its sandbox has a
 	// higher CPU weight. The bound is the larger of max_lost_us and max_lost_share (0 to 1) of the command's time (Timing.run_us).
 	// There is none if both are unset. A host that has taken the bound sets Stalled.max_lost_us, in Started and in Exit.
-	MaxLostUs     *int64   `protobuf:"varint,200,opt,name=max_lost_us,json=maxLostUs,proto3,oneof" json:"max_lost_us,omitempty"`
-	MaxLostShare  *float64 `protobuf:"fixed64,201,opt,name=max_lost_share,json=maxLostShare,proto3,oneof" json:"max_lost_share,omitempty"`
+	MaxLostUs    *int64   `protobuf:"varint,200,opt,name=max_lost_us,json=maxLostUs,proto3,oneof" json:"max_lost_us,omitempty"`
+	MaxLostShare *float64 `protobuf:"fixed64,201,opt,name=max_lost_share,json=maxLostShare,proto3,oneof" json:"max_lost_share,omitempty"`
+	// It repeats a command that was lost. Such commands queue for a quarter of a host's cores while others are running.
+	// Off, as a caller is waiting for most commands. The SDKs turn it on in a replay. See journal/recover.md.
+	Replayed      bool `protobuf:"varint,230,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5135,7 +5299,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5148,7 +5312,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -5340,6 +5504,13 @@ func (x *ExecRequest) GetMaxLostShare() float64 {
 	return 0
 }
 
+func (x *ExecRequest) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
 // Keep cuts the middle out of each output, and puts a line in its place that says how much. The tail is sent when the command ends.
 type Keep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5352,7 +5523,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5364,7 +5535,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5548,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Keep) GetHead() uint64 {
@@ -5404,7 +5575,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5587,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5600,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -5466,7 +5637,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5478,7 +5649,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5491,7 +5662,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -5586,14 +5757,16 @@ type Started struct {
 	Fed uint64 `protobuf:"varint,60,opt,name=fed,proto3" json:"fed,omitempty"`
 	// Another call was following the command when its gateway died, before it had been sent the end, and it has not come back.
 	// One with from_now does not count, and a pause forgets them all.
-	FollowerCut   bool `protobuf:"varint,61,opt,name=follower_cut,json=followerCut,proto3" json:"follower_cut,omitempty"`
+	FollowerCut bool `protobuf:"varint,61,opt,name=follower_cut,json=followerCut,proto3" json:"follower_cut,omitempty"`
+	// As in GuestResponse.
+	Number        uint64 `protobuf:"varint,230,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5605,7 +5778,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5618,7 +5791,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Started) GetCommand() string {
@@ -5698,6 +5871,13 @@ func (x *Started) GetFollowerCut() bool {
 	return false
 }
 
+func (x *Started) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type Exit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 128 plus the signal's number, if a signal ended it.
@@ -5726,7 +5906,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5738,7 +5918,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5751,7 +5931,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -5854,7 +6034,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5866,7 +6046,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5879,7 +6059,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -5927,7 +6107,7 @@ type PastLog struct {
 
 func (x *PastLog) Reset() {
 	*x = PastLog{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5939,7 +6119,7 @@ func (x *PastLog) String() string {
 func (*PastLog) ProtoMessage() {}
 
 func (x *PastLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5952,7 +6132,7 @@ func (x *PastLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
 func (*PastLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PastLog) GetSandbox() string {
@@ -6013,7 +6193,7 @@ type PastLogs struct {
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +6205,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +6218,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -6074,7 +6254,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6086,7 +6266,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6099,7 +6279,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -6216,7 +6396,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6228,7 +6408,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6241,7 +6421,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -6361,7 +6541,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6373,7 +6553,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6386,7 +6566,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -6473,7 +6653,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6485,7 +6665,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6498,7 +6678,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -6574,7 +6754,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6586,7 +6766,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6599,7 +6779,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -6648,7 +6828,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6660,7 +6840,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6673,7 +6853,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -6714,7 +6894,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6726,7 +6906,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6739,7 +6919,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -6804,14 +6984,16 @@ type ListCommandsResponse struct {
 	Commands   []*CommandInfo `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	Generation uint64         `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The latest 64 that have ended and can be attached to, latest first, with only their ids, pids and terminals.
-	Ended         []*CommandInfo `protobuf:"bytes,150,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []*CommandInfo `protobuf:"bytes,150,rep,name=ended,proto3" json:"ended,omitempty"`
+	// The state that the sandbox was last started or resumed from.
+	StartedFrom   *SavedCalls `protobuf:"bytes,230,opt,name=started_from,json=startedFrom,proto3" json:"started_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6823,7 +7005,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6836,7 +7018,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -6858,6 +7040,66 @@ func (x *ListCommandsResponse) GetEnded() []*CommandInfo {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *ListCommandsResponse) GetStartedFrom() *SavedCalls {
+	if x != nil {
+		return x.StartedFrom
+	}
+	return nil
+}
+
+// SavedCalls says that a saved state has the calls that this sandbox has numbered up to `count`.
+type SavedCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox       string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedCalls) Reset() {
+	*x = SavedCalls{}
+	mi := &file_api_yard_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedCalls) ProtoMessage() {}
+
+func (x *SavedCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
+func (*SavedCalls) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *SavedCalls) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *SavedCalls) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
 }
 
 type ReadFileRequest struct {
@@ -6882,7 +7124,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6894,7 +7136,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6907,7 +7149,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -6979,7 +7221,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6991,7 +7233,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +7246,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -7054,7 +7296,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7066,7 +7308,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7079,7 +7321,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -7175,7 +7417,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7187,7 +7429,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7200,7 +7442,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -7260,7 +7502,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7272,7 +7514,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7285,7 +7527,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -7337,7 +7579,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7349,7 +7591,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7362,7 +7604,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -7423,7 +7665,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7435,7 +7677,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7448,7 +7690,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *FileInfo) GetName() string {
@@ -7538,7 +7780,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7550,7 +7792,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7563,7 +7805,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -7590,7 +7832,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7602,7 +7844,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7615,7 +7857,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{82}
+	return file_api_yard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -7655,7 +7897,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7667,7 +7909,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7680,7 +7922,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{83}
+	return file_api_yard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -7751,7 +7993,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7763,7 +8005,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7776,7 +8018,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{84}
+	return file_api_yard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -7985,11 +8227,12 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
 	"\x04host\x18\x96\x01 \x01(\tR\x04host\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12,\n" +
-	"\aonly_if\x18\xb4\x01 \x01(\v2\x12.forkyard.v1.ImageR\x06onlyIf\"\xbe\x05\n" +
+	"\aonly_if\x18\xb4\x01 \x01(\v2\x12.forkyard.v1.ImageR\x06onlyIf\"\xf4\x05\n" +
 	"\vForkRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
-	"\x05image\x18\x03 \x01(\tH\x00R\x05image\x12\x14\n" +
+	"\x05image\x18\x03 \x01(\tH\x00R\x05image\x124\n" +
+	"\breplaces\x18\xe6\x01 \x01(\v2\x15.forkyard.v1.ReplacedH\x00R\breplaces\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12%\n" +
 	"\x04spec\x18\x05 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x12<\n" +
 	"\x06labels\x18\x06 \x03(\v2$.forkyard.v1.ForkRequest.LabelsEntryR\x06labels\x12+\n" +
@@ -8009,7 +8252,17 @@ const file_api_yard_proto_rawDesc = "" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
-	"\x06source\"|\n" +
+	"\x06source\"\x7f\n" +
+	"\bReplaced\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1c\n" +
+	"\tforwarded\x18\x03 \x01(\bR\tforwarded\x12\x1b\n" +
+	"\tto_replay\x18\x04 \x01(\bR\btoReplay\"E\n" +
+	"\aSilence\x12\x1c\n" +
+	"\tsandboxes\x18\x01 \x03(\tR\tsandboxes\x12\x1c\n" +
+	"\tunchanged\x18\x02 \x01(\bR\tunchanged\"|\n" +
 	"\x05Graft\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
@@ -8220,7 +8473,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03cpu\x18\x05 \x01(\tR\x03cpu\x12%\n" +
 	"\x04load\x18\x06 \x01(\v2\x11.forkyard.v1.LoadR\x04load\x12\x1c\n" +
 	"\tanswering\x18\a \x01(\bR\tanswering\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"\xb9\x05\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\xd2\x05\n" +
 	"\x04Load\x12\x1a\n" +
 	"\bresident\x18\x01 \x01(\rR\bresident\x12\x16\n" +
 	"\x06parked\x18\x02 \x01(\rR\x06parked\x12!\n" +
@@ -8246,7 +8499,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bproblems\x18\x1f \x03(\tR\bproblems\x12.\n" +
 	"\x13most_sandbox_memory\x18( \x01(\x04R\x11mostSandboxMemory\x12\x1d\n" +
 	"\n" +
-	"disk_fails\x18Q \x01(\bR\tdiskFailsJ\x04\b\r\x10\x0e\"<\n" +
+	"disk_fails\x18Q \x01(\bR\tdiskFails\x12\x17\n" +
+	"\x06moving\x18\xf0\x01 \x01(\rR\x06movingJ\x04\b\r\x10\x0e\"<\n" +
 	"\fEvictRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"4\n" +
@@ -8279,15 +8533,16 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06leaked\x18\x06 \x03(\tR\x06leaked\x12\x1f\n" +
 	"\vwrong_store\x18\a \x01(\bR\n" +
 	"wrongStore\x12(\n" +
-	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"\x94\x01\n" +
+	"\x10awaits_take_over\x18\b \x01(\bR\x0eawaitsTakeOver\"\xad\x01\n" +
 	"\rGuestResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\n" +
 	"handled_us\x18\xc8\x01 \x01(\x03H\x00R\thandledUs\x88\x01\x01\x12/\n" +
-	"\astalled\x18\xc9\x01 \x01(\v2\x14.forkyard.v1.StalledR\astalledB\r\n" +
-	"\v_handled_us\"\xc9\b\n" +
+	"\astalled\x18\xc9\x01 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x17\n" +
+	"\x06number\x18\xe6\x01 \x01(\x04R\x06numberB\r\n" +
+	"\v_handled_us\"\xe6\b\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -8321,7 +8576,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x12#\n" +
 	"\rhas_its_stdin\x18\xaa\x01 \x01(\bR\vhasItsStdin\x12$\n" +
 	"\vmax_lost_us\x18\xc8\x01 \x01(\x03H\x00R\tmaxLostUs\x88\x01\x01\x12*\n" +
-	"\x0emax_lost_share\x18\xc9\x01 \x01(\x01H\x01R\fmaxLostShare\x88\x01\x01\x1a6\n" +
+	"\x0emax_lost_share\x18\xc9\x01 \x01(\x01H\x01R\fmaxLostShare\x88\x01\x01\x12\x1b\n" +
+	"\breplayed\x18\xe6\x01 \x01(\bR\breplayed\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
@@ -8341,7 +8597,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x06stdout\x18\x02 \x01(\fH\x00R\x06stdout\x12\x18\n" +
 	"\x06stderr\x18\x03 \x01(\fH\x00R\x06stderr\x12'\n" +
 	"\x04exit\x18\x04 \x01(\v2\x11.forkyard.v1.ExitH\x00R\x04exitB\a\n" +
-	"\x05event\"\xc2\x02\n" +
+	"\x05event\"\xdb\x02\n" +
 	"\aStarted\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x1e\n" +
@@ -8355,7 +8611,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04gone\x18, \x01(\bR\x04gone\x12\x16\n" +
 	"\x06unsent\x18- \x01(\bR\x06unsent\x12\x10\n" +
 	"\x03fed\x18< \x01(\x04R\x03fed\x12!\n" +
-	"\ffollower_cut\x18= \x01(\bR\vfollowerCut\"\xa0\x03\n" +
+	"\ffollower_cut\x18= \x01(\bR\vfollowerCut\x12\x17\n" +
+	"\x06number\x18\xe6\x01 \x01(\x04R\x06number\"\xa0\x03\n" +
 	"\x04Exit\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x05R\x06signal\x121\n" +
@@ -8466,13 +8723,18 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tabandoned\x18\xb4\x01 \x01(\bR\tabandoned\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x01\n" +
 	"\x14ListCommandsResponse\x124\n" +
 	"\bcommands\x18\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\bcommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12/\n" +
-	"\x05ended\x18\x96\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\x05ended\"\x84\x02\n" +
+	"\x05ended\x18\x96\x01 \x03(\v2\x18.forkyard.v1.CommandInfoR\x05ended\x12;\n" +
+	"\fstarted_from\x18\xe6\x01 \x01(\v2\x17.forkyard.v1.SavedCallsR\vstartedFrom\"<\n" +
+	"\n" +
+	"SavedCalls\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x84\x02\n" +
 	"\x0fReadFileRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
@@ -8564,15 +8826,17 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x05beats\x18J \x01(\bR\x05beats\"4\n" +
 	"\fDialResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x10\n" +
-	"\x03end\x18F \x01(\bR\x03end2\x88\x12\n" +
+	"\x03end\x18F \x01(\bR\x03end2\x80\x13\n" +
 	"\x04Yard\x12;\n" +
 	"\x04Fork\x12\x18.forkyard.v1.ForkRequest\x1a\x19.forkyard.v1.ForkResponse\x12B\n" +
-	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12;\n" +
+	"\vAbandonFork\x12\x1f.forkyard.v1.AbandonForkRequest\x1a\x12.forkyard.v1.Empty\x12:\n" +
+	"\fWatchSilence\x12\x12.forkyard.v1.Empty\x1a\x14.forkyard.v1.Silence0\x01\x12;\n" +
 	"\n" +
 	"GetSandbox\x12\x17.forkyard.v1.GetRequest\x1a\x14.forkyard.v1.Sandbox\x12M\n" +
 	"\rListSandboxes\x12\x18.forkyard.v1.ListRequest\x1a\".forkyard.v1.ListSandboxesResponse\x12:\n" +
 	"\x06Update\x12\x1a.forkyard.v1.UpdateRequest\x1a\x14.forkyard.v1.Sandbox\x12;\n" +
-	"\x05Pause\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12<\n" +
+	"\x05Pause\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12:\n" +
+	"\x04Hold\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12<\n" +
 	"\x06Resume\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12=\n" +
 	"\aDestroy\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12:\n" +
 	"\x04Park\x12\x19.forkyard.v1.BatchRequest\x1a\x15.forkyard.v1.Progress0\x01\x12G\n" +
@@ -8637,7 +8901,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(Sandbox_State)(0),              // 1: forkyard.v1.Sandbox.State
@@ -8661,328 +8925,337 @@ var file_api_yard_proto_goTypes = []any{
 	(*Target)(nil),                  // 19: forkyard.v1.Target
 	(*GetRequest)(nil),              // 20: forkyard.v1.GetRequest
 	(*ForkRequest)(nil),             // 21: forkyard.v1.ForkRequest
-	(*Graft)(nil),                   // 22: forkyard.v1.Graft
-	(*DeleteSnapshotsRequest)(nil),  // 23: forkyard.v1.DeleteSnapshotsRequest
-	(*DeleteSnapshotsResponse)(nil), // 24: forkyard.v1.DeleteSnapshotsResponse
-	(*RenewRunRequest)(nil),         // 25: forkyard.v1.RenewRunRequest
-	(*Renewal)(nil),                 // 26: forkyard.v1.Renewal
-	(*DeclareRestoreRequest)(nil),   // 27: forkyard.v1.DeclareRestoreRequest
-	(*AbandonForkRequest)(nil),      // 28: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),            // 29: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),             // 30: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),   // 31: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),   // 32: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),           // 33: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),            // 34: forkyard.v1.BatchRequest
-	(*Progress)(nil),                // 35: forkyard.v1.Progress
-	(*Outcome)(nil),                 // 36: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),     // 37: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),         // 38: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),             // 39: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),            // 40: forkyard.v1.DiffResponse
-	(*Change)(nil),                  // 41: forkyard.v1.Change
-	(*ImportImageRequest)(nil),      // 42: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),        // 43: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),       // 44: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),        // 45: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),       // 46: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 47: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),           // 48: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),          // 49: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),       // 50: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),      // 51: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),              // 52: forkyard.v1.HostStatus
-	(*Load)(nil),                    // 53: forkyard.v1.Load
-	(*EvictRequest)(nil),            // 54: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),            // 55: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),          // 56: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),         // 57: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),             // 58: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),            // 59: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),           // 60: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),             // 61: forkyard.v1.ExecRequest
-	(*Keep)(nil),                    // 62: forkyard.v1.Keep
-	(*Window)(nil),                  // 63: forkyard.v1.Window
-	(*ExecEvent)(nil),               // 64: forkyard.v1.ExecEvent
-	(*Started)(nil),                 // 65: forkyard.v1.Started
-	(*Exit)(nil),                    // 66: forkyard.v1.Exit
-	(*CommandLog)(nil),              // 67: forkyard.v1.CommandLog
-	(*PastLog)(nil),                 // 68: forkyard.v1.PastLog
-	(*PastLogs)(nil),                // 69: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 70: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 71: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 72: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 73: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 74: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 75: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 76: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 77: forkyard.v1.ListCommandsResponse
-	(*ReadFileRequest)(nil),         // 78: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 79: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 80: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 81: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 82: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 83: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 84: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 85: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 86: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 87: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 88: forkyard.v1.DialResponse
-	nil,                             // 89: forkyard.v1.Spec.EnvEntry
-	nil,                             // 90: forkyard.v1.Spec.ServicesEntry
-	nil,                             // 91: forkyard.v1.Service.HeadersEntry
-	nil,                             // 92: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 93: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 94: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 95: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 96: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 97: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 98: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 99: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 100: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 101: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 102: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 103: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 104: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 105: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 106: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 107: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 108: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 109: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 110: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 111: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 112: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 113: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 114: google.protobuf.Timestamp
+	(*Replaced)(nil),                // 22: forkyard.v1.Replaced
+	(*Silence)(nil),                 // 23: forkyard.v1.Silence
+	(*Graft)(nil),                   // 24: forkyard.v1.Graft
+	(*DeleteSnapshotsRequest)(nil),  // 25: forkyard.v1.DeleteSnapshotsRequest
+	(*DeleteSnapshotsResponse)(nil), // 26: forkyard.v1.DeleteSnapshotsResponse
+	(*RenewRunRequest)(nil),         // 27: forkyard.v1.RenewRunRequest
+	(*Renewal)(nil),                 // 28: forkyard.v1.Renewal
+	(*DeclareRestoreRequest)(nil),   // 29: forkyard.v1.DeclareRestoreRequest
+	(*AbandonForkRequest)(nil),      // 30: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 31: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 32: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 33: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 34: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 35: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 36: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 37: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 38: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 39: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 40: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 41: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 42: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 43: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 44: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 45: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 46: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 47: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 48: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 49: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 50: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 51: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 52: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 53: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 54: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 55: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 56: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 57: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 58: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 59: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 60: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 61: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 62: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 63: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 64: forkyard.v1.Keep
+	(*Window)(nil),                  // 65: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 66: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 67: forkyard.v1.Started
+	(*Exit)(nil),                    // 68: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 69: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 70: forkyard.v1.PastLog
+	(*PastLogs)(nil),                // 71: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 72: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 73: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 74: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 75: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 76: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 77: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 78: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 79: forkyard.v1.ListCommandsResponse
+	(*SavedCalls)(nil),              // 80: forkyard.v1.SavedCalls
+	(*ReadFileRequest)(nil),         // 81: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 82: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 83: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 84: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 85: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 86: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 87: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 88: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 89: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 90: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 91: forkyard.v1.DialResponse
+	nil,                             // 92: forkyard.v1.Spec.EnvEntry
+	nil,                             // 93: forkyard.v1.Spec.ServicesEntry
+	nil,                             // 94: forkyard.v1.Service.HeadersEntry
+	nil,                             // 95: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 96: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 97: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 98: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 99: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 100: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 101: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 102: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 103: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 104: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 105: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 106: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 107: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 108: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 109: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 110: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 111: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 112: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 113: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 114: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 115: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 116: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 117: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	113, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	116, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	66,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	68,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	114, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	117, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	89,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	92,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
 	14,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	90,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	113, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	93,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	116, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
 	12,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
-	91,  // 14: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	94,  // 14: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
 	1,   // 15: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
 	11,  // 16: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	92,  // 17: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	95,  // 17: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
 	6,   // 18: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	114, // 19: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	114, // 20: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	117, // 19: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	117, // 20: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
 	16,  // 21: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	113, // 22: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	116, // 22: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
 	11,  // 23: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	93,  // 24: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	114, // 25: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	114, // 26: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	96,  // 24: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	117, // 25: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	117, // 26: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
 	8,   // 27: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
 	11,  // 28: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	114, // 29: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	117, // 29: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
 	18,  // 30: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
-	11,  // 31: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	94,  // 32: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	113, // 33: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	113, // 34: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	22,  // 35: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	95,  // 36: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
-	18,  // 37: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	96,  // 38: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	113, // 39: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	113, // 40: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	26,  // 41: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	114, // 42: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	114, // 43: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	114, // 44: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	15,  // 45: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 46: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	97,  // 47: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	15,  // 48: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	17,  // 49: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	19,  // 50: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	113, // 51: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 52: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	98,  // 53: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	99,  // 54: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	113, // 55: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	113, // 56: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	100, // 57: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	101, // 58: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	36,  // 59: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 60: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 61: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	19,  // 62: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	102, // 63: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	113, // 64: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	19,  // 65: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	103, // 66: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
-	41,  // 67: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 68: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 69: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	104, // 70: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 71: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	18,  // 72: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
-	18,  // 73: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	52,  // 74: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	105, // 75: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	106, // 76: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	53,  // 77: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	71,  // 78: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
-	19,  // 79: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	107, // 80: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	113, // 81: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	63,  // 82: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	108, // 83: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	62,  // 84: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	65,  // 85: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	66,  // 86: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	71,  // 87: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	17,  // 88: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 89: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	71,  // 90: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	70,  // 91: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	109, // 92: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	114, // 93: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	67,  // 94: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	68,  // 95: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	114, // 96: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	66,  // 97: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	19,  // 98: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	19,  // 99: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	19,  // 100: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	19,  // 101: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	63,  // 102: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	110, // 103: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	76,  // 104: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	76,  // 105: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	19,  // 106: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	19,  // 107: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	111, // 108: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	19,  // 109: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 110: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	19,  // 111: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	19,  // 112: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	114, // 113: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	112, // 114: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	84,  // 115: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	84,  // 116: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	19,  // 117: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	13,  // 118: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	13,  // 119: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	21,  // 120: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	28,  // 121: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	20,  // 122: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	30,  // 123: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	33,  // 124: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	34,  // 125: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	34,  // 126: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	34,  // 127: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	34,  // 128: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	37,  // 129: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	38,  // 130: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	20,  // 131: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	30,  // 132: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	20,  // 133: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	23,  // 134: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	39,  // 135: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	20,  // 136: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	30,  // 137: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	25,  // 138: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	20,  // 139: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	42,  // 140: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	43,  // 141: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	44,  // 142: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	45,  // 143: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	20,  // 144: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	46,  // 145: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	20,  // 146: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	48,  // 147: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	54,  // 148: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	55,  // 149: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	20,  // 150: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	56,  // 151: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	58,  // 152: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	27,  // 153: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	50,  // 154: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	61,  // 155: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	72,  // 156: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	73,  // 157: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	74,  // 158: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	75,  // 159: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	19,  // 160: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	78,  // 161: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	80,  // 162: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	81,  // 163: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	82,  // 164: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	82,  // 165: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	82,  // 166: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	82,  // 167: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	82,  // 168: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	83,  // 169: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	87,  // 170: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	29,  // 171: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 172: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	15,  // 173: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	31,  // 174: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	15,  // 175: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	35,  // 176: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	35,  // 177: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	35,  // 178: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	35,  // 179: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	17,  // 180: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	15,  // 181: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	17,  // 182: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	32,  // 183: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 184: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	24,  // 185: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	40,  // 186: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	67,  // 187: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	69,  // 188: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	26,  // 189: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 190: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	18,  // 191: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	18,  // 192: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	18,  // 193: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	18,  // 194: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	18,  // 195: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	47,  // 196: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 197: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	49,  // 198: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 199: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	35,  // 200: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 201: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	57,  // 202: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	59,  // 203: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 204: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	51,  // 205: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	64,  // 206: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	64,  // 207: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	60,  // 208: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	60,  // 209: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	60,  // 210: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	77,  // 211: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	79,  // 212: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	60,  // 213: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	60,  // 214: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	79,  // 215: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	85,  // 216: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	86,  // 217: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	60,  // 218: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	60,  // 219: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	60,  // 220: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	88,  // 221: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	171, // [171:222] is the sub-list for method output_type
-	120, // [120:171] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	22,  // 31: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
+	11,  // 32: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	97,  // 33: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	116, // 34: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	116, // 35: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	24,  // 36: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	98,  // 37: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	18,  // 38: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
+	99,  // 39: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	116, // 40: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	116, // 41: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	28,  // 42: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	117, // 43: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	117, // 44: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	117, // 45: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	15,  // 46: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	8,   // 47: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	100, // 48: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	15,  // 49: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	17,  // 50: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	19,  // 51: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	116, // 52: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	10,  // 53: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	101, // 54: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	102, // 55: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	116, // 56: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	116, // 57: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	103, // 58: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	104, // 59: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	38,  // 60: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	5,   // 61: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	8,   // 62: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	19,  // 63: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	105, // 64: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	116, // 65: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	19,  // 66: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	106, // 67: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	43,  // 68: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	2,   // 69: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	11,  // 70: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	107, // 71: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	10,  // 72: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	18,  // 73: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
+	18,  // 74: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	54,  // 75: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	108, // 76: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	109, // 77: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	55,  // 78: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	73,  // 79: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	19,  // 80: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	110, // 81: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	116, // 82: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	65,  // 83: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	111, // 84: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	64,  // 85: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	67,  // 86: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	68,  // 87: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	73,  // 88: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	17,  // 89: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	8,   // 90: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	73,  // 91: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	72,  // 92: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	112, // 93: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	117, // 94: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	69,  // 95: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	70,  // 96: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	117, // 97: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	68,  // 98: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	19,  // 99: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	19,  // 100: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	19,  // 101: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	19,  // 102: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	65,  // 103: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	113, // 104: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	78,  // 105: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	78,  // 106: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	80,  // 107: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
+	19,  // 108: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	19,  // 109: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	114, // 110: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	19,  // 111: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	3,   // 112: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	19,  // 113: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	19,  // 114: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	117, // 115: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	115, // 116: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	87,  // 117: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	87,  // 118: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	19,  // 119: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	13,  // 120: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	13,  // 121: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	21,  // 122: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	30,  // 123: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	4,   // 124: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
+	20,  // 125: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	32,  // 126: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	35,  // 127: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	36,  // 128: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	36,  // 129: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	36,  // 130: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	36,  // 131: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	36,  // 132: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	39,  // 133: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	40,  // 134: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	20,  // 135: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	32,  // 136: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	20,  // 137: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	25,  // 138: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	41,  // 139: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	20,  // 140: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	32,  // 141: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	27,  // 142: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	20,  // 143: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	44,  // 144: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	45,  // 145: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	46,  // 146: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	47,  // 147: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	20,  // 148: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	48,  // 149: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	20,  // 150: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	50,  // 151: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	56,  // 152: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	57,  // 153: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	20,  // 154: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	58,  // 155: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	60,  // 156: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	29,  // 157: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	52,  // 158: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	63,  // 159: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	74,  // 160: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	75,  // 161: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	76,  // 162: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	77,  // 163: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	19,  // 164: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	81,  // 165: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	83,  // 166: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	84,  // 167: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	85,  // 168: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	85,  // 169: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	85,  // 170: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	85,  // 171: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	85,  // 172: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	86,  // 173: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	90,  // 174: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	31,  // 175: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	4,   // 176: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	23,  // 177: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	15,  // 178: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	33,  // 179: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	15,  // 180: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	37,  // 181: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	37,  // 182: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	37,  // 183: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	37,  // 184: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	37,  // 185: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	17,  // 186: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	15,  // 187: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	17,  // 188: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	34,  // 189: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	4,   // 190: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	26,  // 191: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	42,  // 192: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	69,  // 193: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	71,  // 194: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	28,  // 195: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	4,   // 196: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	18,  // 197: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	18,  // 198: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	18,  // 199: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	18,  // 200: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	18,  // 201: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	49,  // 202: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	4,   // 203: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	51,  // 204: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	4,   // 205: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	37,  // 206: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	4,   // 207: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	59,  // 208: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	61,  // 209: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	4,   // 210: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	53,  // 211: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	66,  // 212: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	66,  // 213: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	62,  // 214: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	62,  // 215: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	62,  // 216: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	79,  // 217: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	82,  // 218: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	62,  // 219: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	62,  // 220: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	82,  // 221: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	88,  // 222: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	89,  // 223: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	62,  // 224: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	62,  // 225: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	62,  // 226: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	91,  // 227: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	175, // [175:228] is the sub-list for method output_type
+	122, // [122:175] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -8994,29 +9267,30 @@ func file_api_yard_proto_init() {
 	file_api_yard_proto_msgTypes[17].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
+		(*ForkRequest_Replaces)(nil),
 	}
-	file_api_yard_proto_msgTypes[18].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[20].OneofWrappers = []any{
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[56].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[57].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[60].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[58].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[62].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
-	file_api_yard_proto_msgTypes[62].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[67].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[64].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[69].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[71].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   109,
+			NumMessages:   112,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -29,7 +29,7 @@ type AddFunc func(h *tar.Header, content io.Reader) error
 func (s *Sandbox) WriteArchive(ctx context.Context, to Place, fill func(AddFunc) error) error {
 	var last *api.GuestResponse
 	w := &archiveWriter{send: func(piece []byte) (err error) {
-		last, err = guestCall(ctx, s, s.client.Guest.WriteArchive, &api.WriteArchiveRequest{
+		last, err = changeCall(ctx, s, s.client.Guest.WriteArchive, &api.WriteArchiveRequest{
 			Target: s.targetAfter(last), Path: []byte(to.Path), Tar: piece, User: to.User, KeepOwners: to.KeepOwners, Links: to.Links,
 		})
 		return api.OlderRelease(err)

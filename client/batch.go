@@ -79,6 +79,12 @@ func (c *Client) Pause(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	return c.batch(ctx, c.Yard.Pause, b.telling((*Sandbox).paused))
 }
 
+// Hold begins a Pause with Batch.Hold, and returns once the hosts have taken that on, which does not wait for any save.
+// They finish it with no caller, unless Resume calls it off. Pause then follows the saves, and returns once all are acknowledged.
+func (c *Client) Hold(ctx context.Context, b Batch) ([]*api.Outcome, error) {
+	return c.batch(ctx, c.Yard.Hold, b)
+}
+
 // Park moves sandboxes' memory to their hosts' disks.
 func (c *Client) Park(ctx context.Context, b Batch) ([]*api.Outcome, error) {
 	return c.batch(ctx, c.Yard.Park, b)

@@ -49,11 +49,14 @@ type Client struct {
 	warn         warner
 	interceptors []connect.Interceptor
 
-	feeds feeds
+	feeds       feeds
+	silentHosts silentHosts
+	surplus     surplus
 
 	acceptsInterrupted bool
 	uncheckedKeys      bool
 	plainHTTP          bool
+	withoutRecovery    bool
 	// abandoning counts the forks that are being undone or destroyed in the background.
 	abandoning atomic.Int32
 }

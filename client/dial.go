@@ -40,6 +40,7 @@ type Conn struct {
 // Dial connects to a port on the sandbox's loopback. The context bounds only the dialling.
 // While that is unavailable, it makes as many tries as there are gateways.
 func (s *Sandbox) Dial(ctx context.Context, port uint16) (conn *Conn, err error) {
+	s.history.noteExposure()
 	for range s.client.pool.gateways {
 		if conn, err = s.dial(ctx, port); err == nil || api.KindOf(err) != api.Unavailable || ctx.Err() != nil {
 			break

@@ -57,9 +57,18 @@ func (s *Sandbox) Exec(ctx context.Context, req *api.ExecRequest, out Output) (*
 }
 
 func (s *Sandbox) exec(ctx context.Context, req *api.ExecRequest, out Output) (*Result, error) {
+	return s.execAs(ctx, req, "", out)
+}
+
+// execAs gives the command that id, unless it is empty or req has a key.
+func (s *Sandbox) execAs(ctx context.Context, req *api.ExecRequest, id string, out Output) (*Result, error) {
 	target, ownKey := s.Target(), req.Target.GetKey()
-	target.Key = cmp.Or(ownKey, target.Key)
-	return s.follow(ctx, target, out, req, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	target.Key = cmp.Or(ownKey, id, target.Key)
+	var call *pastCall
+	if s.history != nil {
+		ctx, call = s.history.begin(ctx, proto.CloneOf(req), target, nil)
+	}
+	return s.follow(ctx, target, out, req, call, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		try := proto.CloneOf(req)
 		try.Target, try.StdoutOffset, try.StderrOffset, try.Begun = target, stdout, stderr, started != nil
 		try.CheckKey = req.CheckKey || ownKey != "" && !s.client.uncheckedKeys
@@ -86,14 +95,18 @@ func (s *Sandbox) AttachFromNow(ctx context.Context, command string, out Output)
 }
 
 func (s *Sandbox) attach(ctx context.Context, command string, out Output, fromNow bool) (*Result, error) {
+	result, err := s.attachStrictly(ctx, command, out, fromNow)
+	return result, s.client.unlessAccepted(err)
+}
+
+func (s *Sandbox) attachStrictly(ctx context.Context, command string, out Output, fromNow bool) (*Result, error) {
 	target := s.Target()
-	result, err := s.follow(ctx, target, out, &api.ExecRequest{}, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	return s.follow(ctx, target, out, &api.ExecRequest{}, nil, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		return s.client.Guest.Attach(ctx, &api.AttachRequest{
 			Target: target, Command: command, StdoutOffset: stdout, StderrOffset: stderr,
 			FromNow: fromNow && started == nil, Begun: started != nil, Cut: started.GetCut(),
 		})
 	})
-	return result, s.client.unlessAccepted(err)
 }
 
 type execStream = connect.ServerStreamForClient[api.ExecEvent]
@@ -103,6 +116,7 @@ type tap struct {
 	to     io.Writer
 	kept   bytes.Buffer
 	offset uint64
+	sum    checksum
 }
 
 func (t *tap) write(p []byte) (err error) {
@@ -115,8 +129,8 @@ func (t *tap) write(p []byte) (err error) {
 	return err
 }
 
-// follow is given the request that starts the command, or an empty one.
-func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, req *api.ExecRequest,
+// follow is given the request that starts the command with its place in the history, or an empty one and nil.
+func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, req *api.ExecRequest, call *pastCall,
 	open func(stdout, stderr uint64, started *api.Started) (*execStream, error),
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
@@ -134,6 +148,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, re
 				// From here on a retry must find this very state, or it would run the command again.
 				target.Generation = e.Started.Generation
 				s.observe(e.Started.Generation)
+				s.history.noteAnswer(call, e.Started.Generation, e.Started.Number)
 				result.Command, result.PID = e.Started.Command, e.Started.Pid
 				if started == nil && hasBound(req) && lacksBound(e.Started.Stalled) {
 					return api.Errorf(api.Incompatible, "command %s was started without its bound on lost time, as a gateway or host is too old for that", result.Command)
@@ -147,9 +162,11 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, re
 				stdout.offset, stderr.offset = max(stdout.offset, started.StdoutOffset), max(stderr.offset, started.StderrOffset)
 			case *api.ExecEvent_Stdout:
 				progressed()
+				stdout.sum.add(e.Stdout)
 				return stdout.write(e.Stdout)
 			case *api.ExecEvent_Stderr:
 				progressed()
+				stderr.sum.add(e.Stderr)
 				return stderr.write(e.Stderr)
 			case *api.ExecEvent_Exit:
 				result.Exit = e.Exit
@@ -184,7 +201,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, re
 		result.Exit = exit
 	}
 	if result.Exit == nil {
-		return result, err
+		return result, s.history.end(call, nil, err)
 	}
 	interrupted := s.reviewInput(ctx, result.Command, result.Exit)
 	if bounded && lacksBound(result.Exit.Stalled) {
@@ -195,7 +212,9 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, re
 	if interrupted {
 		err = api.Verdict(result.Exit, api.FailureOf(err))
 	}
-	return result, err
+	seen := ending{command: result.Command, generation: target.Generation, code: result.Exit.Code, stdout: stdout.sum, stderr: stderr.sum}
+	seen.whole = stdout.sum.length == stdout.offset && stderr.sum.length == stderr.offset
+	return result, s.history.end(call, &seen, err)
 }
 
 // leave makes one try. If that fails, the host stops waiting after a minute.
@@ -213,18 +232,18 @@ func (s *Sandbox) leave(ctx context.Context, target *api.Target, command string,
 
 // Signal sends a signal to a command.
 func (s *Sandbox) Signal(ctx context.Context, command string, signal int32) error {
-	_, err := guestCall(ctx, s, s.client.Guest.Signal, &api.SignalRequest{Target: s.Target(), Command: command, Signal: signal})
+	_, err := changeCall(ctx, s, s.client.Guest.Signal, &api.SignalRequest{Target: s.Target(), Command: command, Signal: signal})
 	return err
 }
 
 // SignalAlone is Signal for the command's first process, without the rest of its group.
 func (s *Sandbox) SignalAlone(ctx context.Context, command string, signal int32) error {
-	_, err := guestCall(ctx, s, s.client.Guest.Signal, &api.SignalRequest{Target: s.Target(), Command: command, Signal: signal, Alone: true})
+	_, err := changeCall(ctx, s, s.client.Guest.Signal, &api.SignalRequest{Target: s.Target(), Command: command, Signal: signal, Alone: true})
 	return err
 }
 
 // Resize sets the size of a command's pty.
 func (s *Sandbox) Resize(ctx context.Context, command string, window *api.Window) error {
-	_, err := guestCall(ctx, s, s.client.Guest.Resize, &api.ResizeRequest{Target: s.Target(), Command: command, Window: window})
+	_, err := changeCall(ctx, s, s.client.Guest.Resize, &api.ResizeRequest{Target: s.Target(), Command: command, Window: window})
 	return err
 }

@@ -87,7 +87,7 @@ func (s *Sandbox) UploadFile(ctx context.Context, file File, r io.Reader) error 
 				Target: s.targetAfter(last), Path: path, RawPath: raw, User: file.User, Mode: file.Mode, Metadata: file.Metadata,
 				Data: piece.Bytes(), Offset: offset, Keep: offset > 0, Chown: file.Chown,
 			}
-			if last, err = guestCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
+			if last, err = changeCall(ctx, s, s.client.Guest.WriteFile, req); err != nil {
 				return err
 			}
 		}
@@ -112,13 +112,13 @@ func (s *Sandbox) ListDir(ctx context.Context, path string) ([]*api.FileInfo, er
 
 // MakeDir creates a directory.
 func (s *Sandbox) MakeDir(ctx context.Context, path string) error {
-	_, err := guestCall(ctx, s, s.client.Guest.MakeDir, s.pathRequest(path))
+	_, err := changeCall(ctx, s, s.client.Guest.MakeDir, s.pathRequest(path))
 	return err
 }
 
 // Remove deletes a file or a directory.
 func (s *Sandbox) Remove(ctx context.Context, path string) error {
-	_, err := guestCall(ctx, s, s.client.Guest.Remove, s.pathRequest(path))
+	_, err := changeCall(ctx, s, s.client.Guest.Remove, s.pathRequest(path))
 	return err
 }
 
@@ -127,7 +127,7 @@ func (s *Sandbox) Move(ctx context.Context, from, to string) error {
 	req := &api.MoveRequest{Target: s.Target()}
 	req.From, req.RawFrom = api.SplitPath(from)
 	req.To, req.RawTo = api.SplitPath(to)
-	_, err := guestCall(ctx, s, s.client.Guest.Move, req)
+	_, err := changeCall(ctx, s, s.client.Guest.Move, req)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"sync"
@@ -73,14 +74,14 @@ func (fs *feeds) begin(key feedKey) (f *feed, end func(mayHaveMissed bool)) {
 func (s *Sandbox) Input(ctx context.Context, command string, data []byte, thenClose bool) error {
 	f, end := s.client.feeds.begin(feedKey{s.ID, command})
 	var onTheWay time.Duration
-	_, err := guestCall(ctx, s, func(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
+	_, err := changeCall(ctx, s, func(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
 		sent := time.Now()
 		res, err := s.client.Guest.Input(ctx, req)
 		if err == nil && res.HandledUs != nil { // a host of 0.2.0 does not say
 			onTheWay = time.Since(sent) - time.Duration(res.GetHandledUs())*time.Microsecond
 		}
 		return res, err
-	}, &api.InputRequest{Target: s.Target(), Command: command, Data: data, Close: thenClose})
+	}, &api.InputRequest{Target: s.Target(), Command: command, Data: bytes.Clone(data), Close: thenClose})
 	if onTheWay > roundTrip {
 		err = s.reportDelay(ctx, command, f, onTheWay)
 	}

@@ -27,14 +27,21 @@ type Sandbox struct {
 	host     string
 	// These are as in api.Target.
 	impatient, passive atomic.Bool
+	// history is nil with WithoutRecovery.
+	history  *history
+	recovery recovery
 }
 
 // Sandbox returns a handle, with no call.
-func (c *Client) Sandbox(id string) *Sandbox { return &Sandbox{ID: id, client: c} }
+func (c *Client) Sandbox(id string) *Sandbox { return c.SandboxAt(id, 0) }
 
 // SandboxAt returns a handle that has seen the given generation already.
 func (c *Client) SandboxAt(id string, generation uint64) *Sandbox {
-	return &Sandbox{ID: id, client: c, generation: generation}
+	s := &Sandbox{ID: id, client: c, generation: generation}
+	if !c.withoutRecovery {
+		s.history = &history{surplus: &c.surplus}
+	}
+	return s
 }
 
 // Generation returns the generation that calls carry, or zero before the first answer.
@@ -53,6 +60,7 @@ func (s *Sandbox) Host() string {
 
 // Target opens one raw call to the sandbox, with a fresh key.
 func (s *Sandbox) Target() *api.Target {
+	s.history.noteCall()
 	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load(), Passive: s.passive.Load()}
 }
 
@@ -141,9 +149,25 @@ func guestCall[Req, Res any, P interface {
 	return res, err
 }
 
+// changeCall is guestCall for a call that changes the sandbox. It takes req for its own.
+func changeCall[Req any](ctx context.Context, s *Sandbox, method func(context.Context, *Req) (*api.GuestResponse, error), req *Req) (*api.GuestResponse, error) {
+	asked := any(req).(change)
+	ctx, call := s.history.begin(ctx, asked, asked.GetTarget(), func(ctx context.Context, heir *Sandbox, req change) error {
+		_, err := changeCall(ctx, heir, method, any(req).(*Req))
+		return err
+	})
+	res, err := guestCall(ctx, s, method, req)
+	s.history.noteAnswer(call, res.GetGeneration(), res.GetNumber())
+	return res, s.history.end(call, nil, err)
+}
+
+// unlessRecovered returns err, or api.SandboxLost if Recover has replaced the sandbox.
+func (s *Sandbox) unlessRecovered(err error) error { return s.history.end(nil, nil, err) }
+
 // Get reads the sandbox's record and what it now uses.
 func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
-	return guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
+	info, err := guestCall(ctx, s, s.client.Yard.GetSandbox, &api.GetRequest{Id: s.ID})
+	return info, s.unlessRecovered(err)
 }
 
 // Snapshot saves the sandbox, which runs on, and returns once storage has acknowledged it.
@@ -151,10 +175,14 @@ func (s *Sandbox) Get(ctx context.Context) (*api.Sandbox, error) {
 func (s *Sandbox) Snapshot(ctx context.Context, options ...Options) (*Snapshot, error) {
 	o, target := only(options), s.Target()
 	target.Key = cmp.Or(o.Key, target.Key)
+	saved := s.history.saving()
 	info, err := Call(ctx, s.client, s.client.Yard.TakeSnapshot,
 		&api.TakeSnapshotRequest{Target: target, Labels: o.Labels, Ttl: duration(o.TTL)})
 	if s.noteLoss(err); err != nil {
 		return nil, err
+	}
+	if o.Key == "" { // a key may have found an earlier one
+		saved()
 	}
 	return &Snapshot{ID: info.Id, Info: info, client: s.client}, nil
 }
@@ -179,12 +207,14 @@ func (s *Sandbox) rollback(ctx context.Context, to *Snapshot, force bool) error 
 
 // Pause saves the sandbox and takes it off its host. Any call resumes it.
 // Client.Pause also returns a warning if it was not restored on trial first.
-func (s *Sandbox) Pause(ctx context.Context) error { return s.alone(ctx, s.client.Pause, Options{}) }
+func (s *Sandbox) Pause(ctx context.Context) error {
+	return s.unlessRecovered(s.alone(ctx, s.client.Pause, Options{}))
+}
 
 // PauseAndHold is Pause, except that only Resume ends it. Other calls, but for Destroy, wait for that.
 func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 	_, err := s.client.Pause(ctx, Batch{Sandboxes: []*Sandbox{s}, Hold: true})
-	return err
+	return s.unlessRecovered(err)
 }
 
 // Resume starts a paused sandbox, takes a lost one back to its last acknowledged
@@ -193,11 +223,13 @@ func (s *Sandbox) PauseAndHold(ctx context.Context) error {
 // A raw call with Target does not count as that one.
 // WithWarnings says where warnings about what the pause could not keep go.
 func (s *Sandbox) Resume(ctx context.Context, options ...Options) error {
-	return s.alone(ctx, s.client.Resume, only(options))
+	return s.unlessRecovered(s.alone(ctx, s.client.Resume, only(options)))
 }
 
 // Park moves the sandbox's memory to its host's disk. That is not a save.
-func (s *Sandbox) Park(ctx context.Context) error { return s.alone(ctx, s.client.Park, Options{}) }
+func (s *Sandbox) Park(ctx context.Context) error {
+	return s.unlessRecovered(s.alone(ctx, s.client.Park, Options{}))
+}
 
 // Destroy removes the sandbox, and succeeds if it is gone.
 func (s *Sandbox) Destroy(ctx context.Context) error {

@@ -99,7 +99,8 @@ write_keyring() {
 }
 
 configure() {
-	local name domain=osd leaf=0 auth=none keyring=/dev/null mode=crc
+	local name domain=osd leaf=0 auth=none keyring=/dev/null mode=crc osds
+	osds=$(members osd | wc -l)
 	if [[ -n $secrets ]]; then
 		write_keyring
 		auth=cephx keyring=$dir/keyring
@@ -167,6 +168,10 @@ configure() {
 		# Virtual disks claim to rotate, which slows recovery to a few objects a second.
 		osd_recovery_sleep_hdd = 0
 		osd_max_backfills = 8
+		# Each write takes its index shard's lock twice, so one slow OSD allows a shard 20 a second. With the default of 11 shards, 400 hosts
+		# queued for a minute there. Those that waited then kept all other requests from that OSD. See journal/runs/fleet-table.md.
+		rgw_override_bucket_index_max_shards = $((osds > 11 ? 2 * osds + 1 : 11))
+		osd_client_message_cap = 0
 		# Deleted packs give their space back in minutes, not hours.
 		rgw_gc_obj_min_wait = 60
 		rgw_gc_processor_period = 60
@@ -275,7 +280,7 @@ serve() {
 
 osds_up() { [[ $(ceph osd stat 2>/dev/null) == *" $(members osd | wc -l) up"* ]]; }
 all_vote() { (($(ceph quorum_status 2>/dev/null | grep -o '"quorum":[^]]*' | tr , '\n' | wc -l) == $(members mon | wc -l))); }
-all_clean() { [[ $(ceph pg stat 2>/dev/null) =~ ^[0-9]+\ pgs:\ [0-9]+\ active\+clean\; ]]; }
+all_clean() { [[ $(ceph pg stat 2>/dev/null) =~ ^[0-9]+\ pgs:(,?\ [0-9]+\ active\+clean(\+scrubbing(\+deep)?)?)+\; ]]; }
 
 # Statistics lag, so "clean" is believed only once each OSD has sent in its own.
 reported() {

@@ -104,7 +104,7 @@ all_hosts_are_live() {
 bench() {
 	local kinds=driver name drivers=() failed=0
 	for name in $(local_members); do
-		"$forkyard" bench "$@" --shard "${name#driver}/$(members driver | wc -l)" --json >"$dir/$name.json" 2>>"$dir/log/$name.log" &
+		"$forkyard" bench "$@" --shard "${name#driver}/$(members driver | wc -l)" --record "$dir/log/$name" --json >"$dir/$name.json" 2>>"$dir/log/$name.log" &
 		drivers+=($!)
 	done
 	((${#drivers[@]})) || die "this machine is no driver"

@@ -36,13 +36,15 @@ bundle() {
 	(cd "$cache" && squeeze "$out/large/base.tar.zst" . base-*.tar)
 	rm -rf "$out/deploy" "$out/cluster"
 	mkdir "$out/deploy" "$out/cluster"
-	cp "$here"/*.sh "$out/deploy"
+	cp "$here"/*.sh "$here/sample.py" "$out/deploy"
 	echo "$list" >"$out/cluster/machines"
 	"$out/deploy/cluster.sh" "$out/cluster/machines" "$out/cluster/scratch" keys "$out/cluster/keys"
 	rm -r "$out/cluster/scratch" "$out/cluster/keys/authority"
 }
 
 cluster() { "$here/cluster.sh" "$top/cluster/machines" "$dir" "$@"; }
+
+ceph() { KEYS=$CLUSTER_KEYS/storage "$here/ceph.sh" "$dir" cli "$@"; }
 
 # This machine's, each once, joined by +.
 roles() {
@@ -54,46 +56,32 @@ unpack() {
 	[[ $(roles) != *$1* || -e $dir/$2.unpacked ]] || { mkdir -p "$3" && tar -C "$3" -xf "$top/large/$2.tar.zst" && touch "$dir/$2.unpacked"; }
 }
 
-# Prints a line of the machine's counters every two seconds, for scripts/fleet_report.py.
-sample() {
-	cd "$dir"
-	while :; do
-		awk -v now="$EPOCHREALTIME" '
-			FILENAME == "/proc/stat" && $1 == "cpu" { n["busy"] = $2 + $3 + $4 + $7 + $8; n["idle"] = $5 + $6; n["stolen"] = $9 }
-			$1 == "MemTotal:" { n["memory_kib"] += $2 }
-			$1 == "MemAvailable:" { n["memory_kib"] -= $2 }
-			FILENAME == "/proc/diskstats" && $3 ~ /^((x?v|s)d[a-z]+|nvme[0-9]+n[0-9]+)$/ { n["written_kib"] += $10 / 2 }
-			FILENAME ~ /^(etcd|osd|rgw|gateway|janitor)[0-9]+\.pid$/ && (getline <("/proc/" $1 "/stat")) > 0 {
-				kind = FILENAME; sub(/[0-9].*/, "", kind); n["ticks_" kind] += $14 + $15
-			}
-			END { printf "time=%s", now; for (name in n) printf " %s=%.0f", name, n[name]; print "" }' /proc/stat /proc/meminfo /proc/diskstats [a-z]*.pid || true
-		sleep 2
-	done
-}
+sample() { cd "$dir" && exec nice -n -10 python3 -B "$here/sample.py"; }
+
+# Sandboxes' mounts fill the kernel's own buffer in minutes.
+kernel() { cd "$dir" && exec dmesg --follow --time-format iso --level emerg,alert,crit,err,warn; }
 
 up() {
 	unpack storage ceph "$FORKYARD_CACHE/ceph"
 	unpack driver base "$FORKYARD_CACHE"
 	spawn sample samples
+	spawn kernel kernel
 	cluster create
 	# Ceph's wait asks every OSD, so one machine does it for all.
 	cluster wait etcd gateway janitor host
-	[[ ! -e $dir/rgw0.pid ]] || cluster wait storage
+	[[ -e $dir/rgw0.pid ]] || return 0
+	# The balancer would move data about all through a new cluster's first half hour.
+	retry ceph balancer off
+	cluster wait storage
 }
 
+# Every daemon's log is kept. Ceph's own are large, so only its cluster's is.
 collect() {
-	local name at port
 	mkdir -p "$1"
-	echo "$(roles) $(nproc)" >"$1/machine"
-	cp "$dir"/log/samples.log "$1"
-	if compgen -G "$dir/log/driver*.log" >/dev/null; then cp "$dir"/driver*.json "$dir"/log/driver*.log "$1"; fi
-	while read -r name at port; do
-		[[ $name =~ ^(gateway|janitor|host) ]] && running "$name" || continue
-		[[ $at == 127.* ]] || at=127.0.0.1
-		curl -sf --noproxy '*' -m 10 -o "$dir/log/$name.metrics" "http://$at:$((port + 10))/metrics" || echo "$name gives no metrics" >&2
-	done <"$dir/layout"
+	echo "$(roles) $(nproc) $(uname -r) $(awk '/^cpu family/ { family = $4 } /^model\t/ { print family "/" $3; exit }' /proc/cpuinfo)" >"$1/machine"
+	if compgen -G "$dir/driver*.json" >/dev/null; then cp "$dir"/driver*.json "$dir/log"; fi
 	# tar exits with 1 if a log grows meanwhile.
-	tar -C "$dir" --zstd -cf "$1/log.tar.zst" --warning=no-file-changed --exclude='osd.*' --exclude='mon.*' --exclude='mgr.*' log || (($? == 1))
+	{ tar -C "$dir" -c --warning=no-file-changed --exclude='osd.*' --exclude='mon.*' --exclude='mgr.*' log || (($? == 1)); } | zstd -qf -15 -T0 -o "$1/log.tar.zst"
 }
 
 if [[ ${1:-} == bundle && $# == 4 ]]; then
@@ -106,13 +94,14 @@ mkdir -p "$1/log"
 dir=$(cd "$1" && pwd -P)
 shift
 export CLUSTER_KEYS=$top/cluster/keys FORKYARD_CACHE=$dir/cache OSD_GIB=${OSD_GIB:-19} FORKYARD_HOST_FLAGS=${FORKYARD_HOST_FLAGS:---memory 4GiB}
+export FORKYARD_HOST_CORES=${FORKYARD_HOST_CORES-1}
 case $1 in
-up | sample) "$1" ;;
+up | sample | kernel) "$1" ;;
 collect) collect "${2:?name a directory for what is collected}" ;;
-ceph) KEYS=$CLUSTER_KEYS/storage "$here/ceph.sh" "$dir" cli "${@:2}" ;;
+ceph) "$@" ;;
 stop)
 	cluster "$@"
-	(($# > 1)) || stop samples
+	(($# > 1)) || stop samples kernel
 	;;
 *) cluster "$@" ;;
 esac

@@ -34,25 +34,45 @@ store_answers() {
 	return 1
 }
 
+# cores_of HOST: this machine's hosts take FORKYARD_HOST_CORES each, in order, of those that the script may use.
+cores_of() {
+	local place
+	place=$(kinds=host local_members | grep -nx "$1" | cut -d: -f1)
+	awk '/^Cpus_allowed_list/ { gsub(/,/, "\n", $2); print $2 }' /proc/self/status | awk -F- '{ for (i = $1; i <= $NF; i++) print i }' |
+		sed -n "$(((place - 1) * FORKYARD_HOST_CORES + 1)),$((place * FORKYARD_HOST_CORES))p" | paste -sd,
+}
+
+# store_of NAME: the store's URL with four of its gateways at most, which the roles take in turn. A role compares each pair of
+# its endpoints, and 400 hosts that did so with 72 left the store no time for anything else (journal/runs/fleet-table.md).
+store_of() {
+	local all i some=()
+	[[ $("$here/ceph.sh" "$dir" url) =~ (.*@)([^/]*)(.*) ]]
+	IFS=, read -ra all <<<"${BASH_REMATCH[2]}"
+	for ((i = 0; i < 4 && i < ${#all[@]}; i++)); do some+=("${all[(${1//[a-z]/} + i * ${#all[@]} / 4) % ${#all[@]}]}"); done
+	((${#all[@]} > 4)) || some=("${all[@]}")
+	echo "${BASH_REMATCH[1]}$(IFS=, && echo "${some[*]}")${BASH_REMATCH[3]}"
+}
+
 serve() {
 	[[ -x $forkyard ]] || die "$forkyard is missing: run 'make build'"
-	local kind more flags
+	local kind more flags pin=()
 	kind=$(kind_of "$1")
 	flags=(--listen "$(address "$1"):$(port "$1")" --monitor "$(monitor "$1")" --etcd "$("$here/etcd.sh" "$dir" url)")
 	if [[ -n ${KEYS:-} ]]; then flags+=(--keys "$KEYS"); else flags+=(--insecure); fi
 	if [[ $kind != gateway ]]; then
 		flags+=(--name "$1")
-		FORKYARD_STORE=$("$here/ceph.sh" "$dir" url)
+		FORKYARD_STORE=$(store_of "$1")
 		export FORKYARD_STORE
 		retry store_answers
 	fi
 	if [[ $kind == host ]]; then
 		flags+=(--dir "$dir/$1/data")
 		ulimit -n 1048576 2>/dev/null || ulimit -n "$(ulimit -Hn)"
+		[[ -z ${FORKYARD_HOST_CORES:-} ]] || pin=(taskset -c "$(cores_of "$1")")
 	fi
 	more=FORKYARD_${kind^^}_FLAGS
 	read -ra more <<<"${!more:-}"
-	exec "$forkyard" "$kind" "${flags[@]}" "${more[@]}"
+	exec "${pin[@]}" "$forkyard" "$kind" "${flags[@]}" "${more[@]}"
 }
 
 # The janitors may be on machines that are yet to start.

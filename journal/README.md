@@ -28,8 +28,10 @@ An *independent* check or review is one by a model that had not written what it 
 - [Inode numbers across a fork](inode-numbers.md) (its `xino=off` is overturned by [stubs.md](stubs.md))
 - [Device numbers: no general cure](device-numbers.md), overturned by
 - [Stubs at the call sites keep files' numbers](stubs.md)
-- [What a program can see of a copy-up](copy-up.md)
-- [Large files: a missed gate](large-files.md)
+- [What a program can see of a copy-up](copy-up.md); [what real tasks lose against a container](real-tasks.md)
+- [What the overlay costs a rollout](overlay-cost.md)
+- [Several containers in one sandbox](several-containers.md): a design, not yet built
+- [Large files are cloned](cloned-files.md); [the attempts before that](large-files.md)
 - [Idmapping a disk on Linux 6.18](older-kernels.md)
 
 **Processes**
@@ -46,7 +48,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Start times: a file mounted over `/proc/PID/stat`](start-times.md)
 - [A restored process keeps its resident size](resident-size.md)
 - [Pauses that were refused: half-read listings, and debuggers](refused-pauses.md)
-- [The trial restore](trial-restore.md)
+- [The trial restore](trial-restore.md), and [each shape is tried once](shapes.md)
 - [The parts of a sandbox](parts-of-a-sandbox.md)
 - [A Python between its two looks](comparing-python.md) (replaced by [stubs.md](stubs.md))
 
@@ -67,6 +69,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [A full host again: why they were slower](full-host-again.md)
 - [A rig for the full host](host-rig.md)
 - [A slice of the fleet on one machine](slice.md)
+- [An idle sandbox costs nothing](idle-cost.md)
 - [Paper hosts: what they need from the host](paper-hosts.md)
 - [A second attack review: the pager, the stubs and the network device](runs/attack-review-2.md)
 - [A third attack review: builds, ports, reused disks, `/dev` and deltas](runs/attack-review-3.md)
@@ -74,6 +77,8 @@ An *independent* check or review is one by a model that had not written what it 
 **The protocol**
 - [Committing to etcd](commit-protocol.md)
 - [Fencing a host](fencing.md)
+- [A lease of 30 s](long-lease.md)
+- [Recovering a rollout in a new sandbox](recover.md)
 - [What a stale copy can still do](stale-copies.md)
 - [A failover beside a second fault](second-faults.md)
 - [Clocks that jump](clocks.md)
@@ -89,13 +94,18 @@ An *independent* check or review is one by a model that had not written what it 
 - [Riding out etcd](riding-out-etcd.md); [files after a crash](salvage-after-a-crash.md); [a pause with a deadline](pause-with-a-deadline.md); [a gateway that hangs](hung-gateway.md)
 - [Periodic saves](periodic-saves.md)
 - [A silent storage node](silent-storage-node.md)
+- [A slow storage node](slow-storage-node.md)
+- [A cloud's limits on requests](request-limits.md)
+- [A short notice](short-notice.md)
 
 **Speed and scale**
 - [The gates on time, one by one](latency.md)
 - [How long a snapshot stops a sandbox: a missed gate](stopping.md)
 - [Cold starts: a missed gate](cold-start.md)
 - [What a start and a call cost](start-cost.md)
+- [Starts on a host of one core](starts-on-one-core.md)
 - [One policy](policy.md)
+- [Growth waits between commands](growth-waits.md)
 - [Turns on a host that is short of cores](turns-short-of-cores.md)
 - [A full host](full-host.md) (its rules are replaced by [one policy](policy.md))
 - [Cold files](cold-files.md)
@@ -106,13 +116,15 @@ An *independent* check or review is one by a model that had not written what it 
 - [Pausing and resuming 330,000 sandboxes](preemption.md)
 - [Thousands of sandboxes on one kernel](scale-kernel.md)
 - [A restore's plan](restore-plans.md); [overlapping waits](overlapping-waits.md); [warm branches](warm-branches.md)
-- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md) (taken out); [cloned files](cloned-files.md) (not in the tree)
+- [A pause in one pass](one-pass-pause.md); [a quick return of pages](quick-return.md); [compressed offloads](compressed-offloads.md)
 - [One record for a group](group-records.md)
 - [A cold resume, wait by wait](cold-resume.md)
 - [Buffers in huge pages](huge-buffers.md)
 - [Many calls on one connection](mux.md)
 - [The pause and the resume of a full host](preemption-of-a-full-host.md)
-- [Keeping a full host short of its hard limit](short-of-the-limit.md)
+- [Keeping a full host short of its hard limit](short-of-the-limit.md), whose ration is replaced by
+- [Writing offloads in the background, and a host that does not collapse](write-behind.md)
+- [What is left of the pager's cost, and what memory is worth](pager-roofline.md)
 - [Fewer trips to etcd for a host's wave](waves.md)
 
 **Adoption**
@@ -140,6 +152,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [A cluster's level](cluster-level.md), and [the saves of earlier builds](earlier-saves.md)
 - [CI in lanes](ci-lanes.md); [budgets of counts and of shape](budgets.md); [an independent check of these cures](runs/check-of-the-cures.md)
 - [One account of lost time, and a bound on it](max-lost.md)
+- [Quick calls pass the queue, and slow ones give way](who-gives-way.md); [a rollout's snapshot and fork](staged-snapshots.md); [a resume fetches own pages](warm-resume.md); [killing a jail patched the kernel](freezer-patching.md)
 - [What the fixes since 0.2.0 cost the main job](runs/cost-of-c8c979a7.md)
 - [Which known issues are limits, and which are still bugs](limits-or-bugs.md)
 - [Programs' own timers](own-timers.md); [a check of the changes after those](runs/check-of-the-growth.md)

@@ -55,7 +55,7 @@ The cost is in the row of `sleep`: a command counts in full until the meter has 
 
 **The bar that group wait on `weight` be no worse is missed.** [At full size](runs/cost-of-c8c979a7.md), c8c979a7 waited 14.1 to 36.0 s at p50, and 7865d2df waited 5.9 to 9.4 s, in three runs each.
 The limit on slots does not appear to be the cause: a7e074f0 waited 9.2 to 19.6 s with it, and 13.9 and 26.5 s without it, where a third run was cut off. Stolen CPU varied widely in those runs.
-The admission of starts and the other changes since 7865d2df have not been timed by themselves.
+Later runs found [no such difference](who-gives-way.md#wrong-guesses), and the slots have changed since.
 
 ## Wrong guesses
 - That the refusal of new groups after a backlog could stay as it was. It lasted for 5 s after the queue had emptied, so a program that ran a burst and then forked was refused by an idle host. It now ends with the queue, unless memory is short.

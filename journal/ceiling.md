@@ -43,6 +43,15 @@ With the daemon stopped in the same way, the unchanged test passed 8 of 8 times,
 turns the brake off and checks the last resort. We first kept the ceiling's own figure in `soft_limit_in_bytes`, which Linux 7.3
 accepts and ignores.
 
+**The guard can still be late.** In one run of CI, at a load of 170 to 350 and with up to 40% of the machine's CPU stolen, two fault tests saw a host at 545 and 561 MiB where 544 is the most allowed. No sandbox was harmed.
+The cause was not proved. The guard set its quota before it froze anything, and counted its sleep from after that. At that load, setting a quota took 14 ms at p99 and 30 at worst, in 240 tries, of the 50 that the guard allows for.
+It now freezes first, and counts its sleep from the reading. A guard that gets no core for longer than 50 ms is late all the same.
+
+**That is open, as MEM-15.** Seven programs that each fill 96 MiB took a ceiling of 512 MiB to its freeze in a quarter of a second. With the daemon stopped once for 300 ms on the way, they reached 658 to 703 MiB, in 6 runs of 6.
+The guard's loop also has two waits of its own: evicting a base waits for its readers, and it restores the priority of each sandbox that it had frozen before it freezes the next. We do not know which of these CI met.
+A prototype (fe00b686) took both out of the loop, and let the quota allow for 400 ms during the 3 s after memory had quickly grown by a quarter of the ceiling. The same runs then reached 472 to 513 MiB.
+It was not taken, as the fault tests had not run on it, and the rounds of `TestAnOverfullHostMakesProgress` took 99 s in place of 76, though at a higher load.
+
 ## A wrong turn
 The test first read `/dev/zero`, and still failed under 3, with no charge having failed. Freezing looks like a signal to a
 system call, and a read of `/dev/zero` then returns what it has. For a while the test read a regular file instead. That hid a

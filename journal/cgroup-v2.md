@@ -91,3 +91,11 @@ We had expected a full host to throttle a sandbox with a large limit too. It did
 
 It is left open because the wait is partly the sandbox's own doing, as in any container with that limit. Counting all of it would let a program void its grade by writing.
 Counting only the neighbours' share needs figures from a real disk on v2.
+
+Three cures were worked out later, by reading alone. None was built.
+
+| Cure | What stands in the way |
+|---|---|
+| Count the neighbours' share of the disk's bytes, for a thread that waits in `balance_dirty_pages`. Its own are in its loop device's counters, so a sandbox that is alone would earn nothing. | That is right only if the disk is what limits the writer. A heavy writer's loop device is [held to four requests](hogs.md), so on a fast disk it would be charged for neighbours that cost it nothing, and could void its grade whenever any of them writes. A disk's counters do not show whether it is saturated. |
+| Mount the upper layer without cgroup writeback, so that v2 throttles as v1 does | Reclaim on v2 does not wait for dirty pages as it does on v1, so we expect kills in place of waits. |
+| Raise `memory.max`, from which the kernel derives the threshold, and enforce the limit from `memlimit` | Every sandbox's limit would then be polled, and a program could pass it between two looks. |

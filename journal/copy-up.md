@@ -34,6 +34,8 @@ Doing that for every copy would hide the program's own signals from the copier t
 meanwhile, so a host that freezes it for its memory would wait 3 s to thaw it. Not built.
 
 ### Built after all, for programs with timers
+This was [taken out again](real-tasks.md#guarding-first-writes) once stubs repeated an interrupted call.
+
 We had not counted the failures. In 300 first writes to files of 10 KiB, by a program whose `SIGALRM` handler lacks `SA_RESTART`, three runs each on 8 cores:
 
 | | `EINTR` at 100 Hz | At 1 kHz | Median open, us |

@@ -1,5 +1,7 @@
 # Large files: a missed gate
 
+The gate has since been met by [clones](cloned-files.md). This entry has the attempts before them.
+
 ## Problem
 Overlayfs copies a whole file when it is first opened for writing. The gate is that a cold child that writes 4 KiB into a
 1 GiB file fetches under 3 MiB and stores under 3 MiB.

@@ -18,7 +18,7 @@ Its blocks lie outside Go's heap and are used again.
 
 It has two costs. A chunk that the upload then finds in the last save was compressed for nothing. So is one that reached the disk before its upload.
 
-Files still go through scratch, since lazyfs is another process and reads them for the trial. So do snapshots, since the next capture builds on theirs.
+Files still go through scratch, since lazyfs is another process and reads them for the trial.
 
 ## Large packs
 S3 limits requests, and 7 TiB in packs of 4 MiB are 1.8 million. So a pause of several sandboxes makes packs of 16 MiB after its first 32 MiB, four in flight, and does not cache them.

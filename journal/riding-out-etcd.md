@@ -52,7 +52,8 @@ A start that overlaps its witness came in at the same time, and went round the w
 
 ## What it costs
 - No host is fenced while no janitor can write to the store. No resume could start then either, but callers now hear `Unavailable` and not `SandboxLost`.
-- Each host lists its folder every 20 s, and each janitor the marks every 5 s.
+- Each host reads its enrolment every 20 s. It lists its folder only after a late renewal, and then at doubling intervals up to ten minutes: [listings overloaded Ceph's index](runs/fleet-table.md).
+- Each janitor lists the marks every 5 s.
 - With `--capacity`, a host without etcd cannot reserve more, and holds the sandboxes that outgrow its grant. Promise 5 comes first.
 - Hosts that run through a restore answer until they reach the restored etcd, or are revoked. If the restore shows in no witness, a forgotten host that cannot reach
   etcd is revoked only by the janitor's sweep, within about a minute. Its sandboxes have no records, so nobody can claim them.

@@ -1,6 +1,6 @@
 # Keeping a full host short of its hard limit
 
-**This did not succeed.** The steps below shorten the mean wait, but the host still reaches its limit, and no run beat the one from before them.
+**This did not succeed,** and [a later design](write-behind.md) replaced its ration. The steps below shorten the mean wait, but the host still reaches its limit, and no run beat the one from before them.
 
 ## The problem
 These are single runs of the rig on 32 idle cores, with Ceph and probes, on seed 3132667432, whose floor is 3.69 s at full size. Half size is 24 tasks that think twice as fast.

@@ -30,6 +30,6 @@ Four runs with two clusters to a core, and one more on a whole core, all failed:
 Until then the one that we traced with the chosen rule made 21 to 28 calls in 30 s, and parked hardly any midway. At that rate half a core needs about four minutes for the calls, which is little margin.
 
 ## Left
-- All 48 first commands start before the host is overfull, and over 40 are parked half grown.
+- [Growth now waits between commands](growth-waits.md), but that is no cure. In one run on a shared core, 27 were parked in a command, and the longest call took 122 s.
 - A call whose sandbox was moved to storage midway comes back without a turn.
 - The meter takes 9% of the daemon's time in this test.

@@ -9,6 +9,7 @@
 #   scripts/performance.sh prepare COMMIT...        install, build, and touch TOUCH_GIB (112) of memory
 #   scripts/performance.sh floor TASKS SEED
 #   scripts/performance.sh run COMMIT STORE PROFILE TASKS SEED [BENCH FLAGS]
+#   scripts/performance.sh where COMMIT STORE TASKS SEED [BENCH FLAGS]     a run of weight, and a table of where its time went
 #   scripts/performance.sh pool COMMIT STORE PROFILE TASKS
 #   scripts/performance.sh density COMMIT TASKS SEED
 #   scripts/performance.sh preemption COMMIT STORE TASKS SEED
@@ -158,11 +159,25 @@ run() {
 	if [[ -n ${TRY_ADMISSION:-} ]]; then try_admission "$name.log" >"$name.admission" & fi
 	timeout -k 45 "${LIMIT:-480}" "$driver" bench "$profile" --tasks "$tasks" --seed "$seed" --disk "$disk_speed" --json "$@" >"$name.json" 2>"$name.log" &
 	local bench=$!
+	local watcher=
+	if [[ -n ${watch:-} ]]; then
+		"$repo/scripts/where.py" watch "$name" "$dir" $bench &
+		watcher=$!
+	fi
 	# Just before the cut, which would cancel the calls that hang.
 	timeout $((${LIMIT:-480} - 5)) tail --pid $bench -s 0.2 -f /dev/null || "$repo/scripts/goroutines.sh" "$dir/yard" | tee "$name.goroutines" >&2
 	wait $bench || status=$?
+	[[ -z $watcher ]] || wait $watcher
 	record "commit=$commit" "store=$store" "delay_ms=$delay" "least_free_disk=$(sort -n "$name.disk" | awk 'NR == 1 { print $1 }')" \
 		--log "$name.log" --admission "$name.admission" <"$name.json"
+	return $status
+}
+
+where() {
+	local watch=1 status=0
+	"$repo/scripts/install.sh" debian linux-perf
+	run "$1" "$2" weight "${@:3}" --verbose || status=$?
+	"$repo/scripts/where.py" table "$work/$1/$2-weight-$3-$4"
 	return $status
 }
 
@@ -240,6 +255,6 @@ prepare)
 	"$@"
 	touch_memory
 	;;
-all | steps | check | floor | run | pool | density | preemption | cold | runsc | plot | touch_memory) "$@" ;;
-*) sed -n '2,28s/^# \?//p' "$0" >&2 && exit 2 ;;
+all | steps | check | floor | run | where | pool | density | preemption | cold | runsc | plot | touch_memory) "$@" ;;
+*) sed -n '2,29s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

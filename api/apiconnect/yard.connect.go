@@ -50,6 +50,8 @@ const (
 	YardForkProcedure = "/forkyard.v1.Yard/Fork"
 	// YardAbandonForkProcedure is the fully-qualified name of the Yard's AbandonFork RPC.
 	YardAbandonForkProcedure = "/forkyard.v1.Yard/AbandonFork"
+	// YardWatchSilenceProcedure is the fully-qualified name of the Yard's WatchSilence RPC.
+	YardWatchSilenceProcedure = "/forkyard.v1.Yard/WatchSilence"
 	// YardGetSandboxProcedure is the fully-qualified name of the Yard's GetSandbox RPC.
 	YardGetSandboxProcedure = "/forkyard.v1.Yard/GetSandbox"
 	// YardListSandboxesProcedure is the fully-qualified name of the Yard's ListSandboxes RPC.
@@ -58,6 +60,8 @@ const (
 	YardUpdateProcedure = "/forkyard.v1.Yard/Update"
 	// YardPauseProcedure is the fully-qualified name of the Yard's Pause RPC.
 	YardPauseProcedure = "/forkyard.v1.Yard/Pause"
+	// YardHoldProcedure is the fully-qualified name of the Yard's Hold RPC.
+	YardHoldProcedure = "/forkyard.v1.Yard/Hold"
 	// YardResumeProcedure is the fully-qualified name of the Yard's Resume RPC.
 	YardResumeProcedure = "/forkyard.v1.Yard/Resume"
 	// YardDestroyProcedure is the fully-qualified name of the Yard's Destroy RPC.
@@ -158,11 +162,17 @@ type YardClient interface {
 	// AbandonFork is for a caller that gives up on a Fork with a try undecided. It destroys
 	// the children, if there are any, and keeps a try that is still on its way from making them.
 	AbandonFork(context.Context, *api.AbandonForkRequest) (*api.Empty, error)
+	// WatchSilence tells, at once and at each change, which sandboxes are on hosts that have been silent for about two seconds.
+	// That is only a notice: the host may come back, and calls to them stay open.
+	WatchSilence(context.Context, *api.Empty) (*connect.ServerStreamForClient[api.Silence], error)
 	GetSandbox(context.Context, *api.GetRequest) (*api.Sandbox, error)
 	ListSandboxes(context.Context, *api.ListRequest) (*api.ListSandboxesResponse, error)
 	Update(context.Context, *api.UpdateRequest) (*api.Sandbox, error)
 	// Pause saves sandboxes and takes them off their hosts.
 	Pause(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
+	// Hold begins a Pause with `hold`, and reports each sandbox once its host has taken that on. The hosts finish it with no caller,
+	// unless Resume calls it off. Nothing is saved by then: a Pause of the same sandboxes reports them as they are.
+	Hold(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
 	// Resume returns live sandboxes as they are, starts paused ones, and takes
 	// lost ones back to their last acknowledged state.
 	Resume(context.Context, *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error)
@@ -245,6 +255,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(yardMethods.ByName("AbandonFork")),
 			connect.WithClientOptions(opts...),
 		),
+		watchSilence: connect.NewClient[api.Empty, api.Silence](
+			httpClient,
+			baseURL+YardWatchSilenceProcedure,
+			connect.WithSchema(yardMethods.ByName("WatchSilence")),
+			connect.WithClientOptions(opts...),
+		),
 		getSandbox: connect.NewClient[api.GetRequest, api.Sandbox](
 			httpClient,
 			baseURL+YardGetSandboxProcedure,
@@ -267,6 +283,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+YardPauseProcedure,
 			connect.WithSchema(yardMethods.ByName("Pause")),
+			connect.WithClientOptions(opts...),
+		),
+		hold: connect.NewClient[api.BatchRequest, api.Progress](
+			httpClient,
+			baseURL+YardHoldProcedure,
+			connect.WithSchema(yardMethods.ByName("Hold")),
 			connect.WithClientOptions(opts...),
 		),
 		resume: connect.NewClient[api.BatchRequest, api.Progress](
@@ -450,10 +472,12 @@ func NewYardClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 type yardClient struct {
 	fork            *connect.Client[api.ForkRequest, api.ForkResponse]
 	abandonFork     *connect.Client[api.AbandonForkRequest, api.Empty]
+	watchSilence    *connect.Client[api.Empty, api.Silence]
 	getSandbox      *connect.Client[api.GetRequest, api.Sandbox]
 	listSandboxes   *connect.Client[api.ListRequest, api.ListSandboxesResponse]
 	update          *connect.Client[api.UpdateRequest, api.Sandbox]
 	pause           *connect.Client[api.BatchRequest, api.Progress]
+	hold            *connect.Client[api.BatchRequest, api.Progress]
 	resume          *connect.Client[api.BatchRequest, api.Progress]
 	destroy         *connect.Client[api.BatchRequest, api.Progress]
 	park            *connect.Client[api.BatchRequest, api.Progress]
@@ -503,6 +527,11 @@ func (c *yardClient) AbandonFork(ctx context.Context, req *api.AbandonForkReques
 	return nil, err
 }
 
+// WatchSilence calls forkyard.v1.Yard.WatchSilence.
+func (c *yardClient) WatchSilence(ctx context.Context, req *api.Empty) (*connect.ServerStreamForClient[api.Silence], error) {
+	return c.watchSilence.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // GetSandbox calls forkyard.v1.Yard.GetSandbox.
 func (c *yardClient) GetSandbox(ctx context.Context, req *api.GetRequest) (*api.Sandbox, error) {
 	response, err := c.getSandbox.CallUnary(ctx, connect.NewRequest(req))
@@ -533,6 +562,11 @@ func (c *yardClient) Update(ctx context.Context, req *api.UpdateRequest) (*api.S
 // Pause calls forkyard.v1.Yard.Pause.
 func (c *yardClient) Pause(ctx context.Context, req *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
 	return c.pause.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Hold calls forkyard.v1.Yard.Hold.
+func (c *yardClient) Hold(ctx context.Context, req *api.BatchRequest) (*connect.ServerStreamForClient[api.Progress], error) {
+	return c.hold.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Resume calls forkyard.v1.Yard.Resume.
@@ -776,11 +810,17 @@ type YardHandler interface {
 	// AbandonFork is for a caller that gives up on a Fork with a try undecided. It destroys
 	// the children, if there are any, and keeps a try that is still on its way from making them.
 	AbandonFork(context.Context, *api.AbandonForkRequest) (*api.Empty, error)
+	// WatchSilence tells, at once and at each change, which sandboxes are on hosts that have been silent for about two seconds.
+	// That is only a notice: the host may come back, and calls to them stay open.
+	WatchSilence(context.Context, *api.Empty, *connect.ServerStream[api.Silence]) error
 	GetSandbox(context.Context, *api.GetRequest) (*api.Sandbox, error)
 	ListSandboxes(context.Context, *api.ListRequest) (*api.ListSandboxesResponse, error)
 	Update(context.Context, *api.UpdateRequest) (*api.Sandbox, error)
 	// Pause saves sandboxes and takes them off their hosts.
 	Pause(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
+	// Hold begins a Pause with `hold`, and reports each sandbox once its host has taken that on. The hosts finish it with no caller,
+	// unless Resume calls it off. Nothing is saved by then: a Pause of the same sandboxes reports them as they are.
+	Hold(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
 	// Resume returns live sandboxes as they are, starts paused ones, and takes
 	// lost ones back to their last acknowledged state.
 	Resume(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error
@@ -859,6 +899,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(yardMethods.ByName("AbandonFork")),
 		connect.WithHandlerOptions(opts...),
 	)
+	yardWatchSilenceHandler := connect.NewServerStreamHandlerSimple(
+		YardWatchSilenceProcedure,
+		svc.WatchSilence,
+		connect.WithSchema(yardMethods.ByName("WatchSilence")),
+		connect.WithHandlerOptions(opts...),
+	)
 	yardGetSandboxHandler := connect.NewUnaryHandlerSimple(
 		YardGetSandboxProcedure,
 		svc.GetSandbox,
@@ -881,6 +927,12 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 		YardPauseProcedure,
 		svc.Pause,
 		connect.WithSchema(yardMethods.ByName("Pause")),
+		connect.WithHandlerOptions(opts...),
+	)
+	yardHoldHandler := connect.NewServerStreamHandlerSimple(
+		YardHoldProcedure,
+		svc.Hold,
+		connect.WithSchema(yardMethods.ByName("Hold")),
 		connect.WithHandlerOptions(opts...),
 	)
 	yardResumeHandler := connect.NewServerStreamHandlerSimple(
@@ -1063,6 +1115,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardForkHandler.ServeHTTP(w, r)
 		case YardAbandonForkProcedure:
 			yardAbandonForkHandler.ServeHTTP(w, r)
+		case YardWatchSilenceProcedure:
+			yardWatchSilenceHandler.ServeHTTP(w, r)
 		case YardGetSandboxProcedure:
 			yardGetSandboxHandler.ServeHTTP(w, r)
 		case YardListSandboxesProcedure:
@@ -1071,6 +1125,8 @@ func NewYardHandler(svc YardHandler, opts ...connect.HandlerOption) (string, htt
 			yardUpdateHandler.ServeHTTP(w, r)
 		case YardPauseProcedure:
 			yardPauseHandler.ServeHTTP(w, r)
+		case YardHoldProcedure:
+			yardHoldHandler.ServeHTTP(w, r)
 		case YardResumeProcedure:
 			yardResumeHandler.ServeHTTP(w, r)
 		case YardDestroyProcedure:
@@ -1146,6 +1202,10 @@ func (UnimplementedYardHandler) AbandonFork(context.Context, *api.AbandonForkReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.AbandonFork is not implemented"))
 }
 
+func (UnimplementedYardHandler) WatchSilence(context.Context, *api.Empty, *connect.ServerStream[api.Silence]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.WatchSilence is not implemented"))
+}
+
 func (UnimplementedYardHandler) GetSandbox(context.Context, *api.GetRequest) (*api.Sandbox, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.GetSandbox is not implemented"))
 }
@@ -1160,6 +1220,10 @@ func (UnimplementedYardHandler) Update(context.Context, *api.UpdateRequest) (*ap
 
 func (UnimplementedYardHandler) Pause(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Pause is not implemented"))
+}
+
+func (UnimplementedYardHandler) Hold(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("forkyard.v1.Yard.Hold is not implemented"))
 }
 
 func (UnimplementedYardHandler) Resume(context.Context, *api.BatchRequest, *connect.ServerStream[api.Progress]) error {

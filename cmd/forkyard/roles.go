@@ -158,13 +158,17 @@ func janitorCommand() *cobra.Command {
 	return cmd
 }
 
+const tryEveryUsage = "restore every capture on trial, even if one of its shape has been; that doubles the CPU time of a small sandbox's pause"
+
 type hostFlags struct {
 	roleFlags
-	dir           string
-	memory, cache size
-	processes     uint64
-	egress        egressFlags
-	wedgedAfter   time.Duration
+	dir             string
+	memory, cache   size
+	processes       uint64
+	egress          egressFlags
+	wedgedAfter     time.Duration
+	lease           leaseFlag
+	tryEveryCapture bool
 	// part says which of a host's four processes this is. The warden starts the
 	// others with its own arguments.
 	part string
@@ -196,13 +200,15 @@ func hostCommand() *cobra.Command {
 	flags.Uint64Var(&f.processes, "processes", 0, "the most threads in all its sandboxes (default: 7/8 of the machine's limit)")
 	f.egress.add(flags)
 	flags.DurationVar(&f.wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
+	f.lease.add(flags)
+	flags.BoolVar(&f.tryEveryCapture, "try-every-capture", false, tryEveryUsage)
 	flags.StringVar(&f.part, "part", "warden", "")
 	_ = flags.MarkHidden("part") // it was just added
 	return cmd
 }
 
 func (f *hostFlags) runWarden(ctx context.Context) error {
-	if err := errors.Join(f.checkMember(), f.egress.apply(&sandbox.Config{}), doctor.Check()); err != nil {
+	if err := errors.Join(f.checkMember(), f.lease.load(), f.egress.apply(&sandbox.Config{}), doctor.Check()); err != nil {
 		return err
 	}
 	listener, err := f.listener()
@@ -262,7 +268,12 @@ func (f *hostFlags) runChild(ctx context.Context, keys *wire.Keys) (err error) {
 	if err := f.startMonitor(config.Health.Check); err != nil {
 		return err
 	}
+	if err := f.lease.load(); err != nil {
+		return err
+	}
+	config.Lease = f.lease.length
 	config.Services = append(blob.Hosts(f.store), f.etcd...)
+	config.Sandbox.TryEveryCapture = f.tryEveryCapture
 	if err := f.egress.apply(&config.Sandbox); err != nil {
 		return err
 	}

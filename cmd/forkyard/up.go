@@ -20,6 +20,8 @@ func upCommand() *cobra.Command {
 	var config local.Config
 	var memory, cache, capacity size
 	var wedgedAfter time.Duration
+	var lease leaseFlag
+	var tryEveryCapture bool
 	var egress egressFlags
 	var rules callerFlags
 	var etcd etcdFlags
@@ -37,7 +39,7 @@ storage; start again with the same DIR to have them back.`,
 			if len(config.Etcd) == 0 && len(etcd.args()) > 0 {
 				return errors.New("the embedded etcd takes no --etcd-ca, --etcd-user or the like; name yours with --etcd")
 			}
-			if err := errors.Join(etcd.load(), egress.apply(&sandbox.Config{}), rules.apply(&gateway.Config{}), doctor.Check()); err != nil {
+			if err := errors.Join(etcd.load(), lease.load(), egress.apply(&sandbox.Config{}), rules.apply(&gateway.Config{}), doctor.Check()); err != nil {
 				return err
 			}
 			if memory == 0 {
@@ -45,7 +47,11 @@ storage; start again with the same DIR to have them back.`,
 			}
 			threads := machineThreads() * 7 / 8 / uint64(min(config.Hosts, 2)) // hosts are seldom all full
 			config.HostFlags = []string{"--memory", memory.String(), "--processes", strconv.FormatUint(threads, 10), "--wedged-after", wedgedAfter.String()}
+			config.HostFlags = append(config.HostFlags, "--host-lease", lease.length.String())
 			config.HostFlags = append(config.HostFlags, egress.args()...)
+			if tryEveryCapture {
+				config.HostFlags = append(config.HostFlags, "--try-every-capture")
+			}
 			if cache != 0 {
 				config.HostFlags = append(config.HostFlags, "--cache", cache.String())
 			}
@@ -67,7 +73,9 @@ storage; start again with the same DIR to have them back.`,
 	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "let --listen be beyond loopback, although the API key then crosses the network in the clear")
 	flags.Var(&memory, "host-memory", "each host's memory (default 8GiB, or an equal share of the machine's)")
 	flags.Var(&cache, "host-cache", "the most that each host's cached chunks may take of the disk (default 16GiB)")
+	flags.BoolVar(&tryEveryCapture, "try-every-capture", false, tryEveryUsage)
 	flags.DurationVar(&wedgedAfter, "wedged-after", warden.DefaultWedgedAfter, wedgedUsage)
+	lease.add(flags)
 	egress.add(flags)
 	rules.add(flags)
 	// Off by default: janitorCommand says why.

@@ -23,6 +23,10 @@ const (
 	holdTime     = 3 * time.Minute
 	// planAhead is how long before a visiting group is due that its answers are worked out.
 	planAhead = 3 * time.Second
+	// stormForks is the part of the storm that its gate counts, without the preparing and the destroying.
+	stormForks = "storm-forks"
+	// resumeCalls is the same for the resume, without the working out of answers.
+	resumeCalls = "resume-calls"
 )
 
 // breadth is one driver's share of that profile.
@@ -109,7 +113,12 @@ func (r *run) breadth(ctx context.Context) error {
 			return err
 		}
 		slog.Info("phase", "name", phase.name)
+		began := time.Now()
 		r.problem(ctx, phase.name, phase.run(ctx))
+		r.report.Span(phase.name, began, time.Now())
+		if r.OnPhase != nil {
+			r.problem(ctx, "recording the report", r.OnPhase(r.report))
+		}
 	}
 	return b.barriers.part(ctx)
 }
@@ -245,7 +254,11 @@ func (b *breadth) storm(ctx context.Context) error {
 	each(gusts, 0, func(i int, g *gust) {
 		g.boxes, errs[i] = b.forkAndAnswer(ctx, g.snap, g.answers)
 		b.time(report.StormAnswered, time.Since(began), errs[i])
+		for _, box := range g.boxes {
+			b.finished(stormForks, box, errs[i] != nil)
+		}
 	})
+	b.report.Span(stormForks, began, time.Now())
 	b.report.Figure(report.StormMillis, millis(time.Since(began), first(errs)))
 	slog.Info("the storm has answered")
 	b.problem(ctx, "storm", first(errs))
@@ -273,7 +286,9 @@ func (b *breadth) resume(ctx context.Context) error {
 	var waiting sync.WaitGroup
 	for i, m := range all {
 		waiting.Go(func() {
-			if m.err = b.answerAgain(ctx, m.back, answers[i]); m.err != nil {
+			m.err = b.answerAgain(ctx, m.back, answers[i])
+			b.finished(resumeCalls, m.box, m.err != nil)
+			if m.err != nil {
 				b.conclude(ctx, m.err)
 			}
 		})
@@ -281,6 +296,7 @@ func (b *breadth) resume(ctx context.Context) error {
 	b.problem(ctx, "resume", b.barriers.meet(ctx, "resume-start"))
 	b.resumeAll(ctx)
 	waiting.Wait()
+	b.report.Span(resumeCalls, b.preemption.resumedAt, time.Now())
 	if len(b.alive()) < len(all) {
 		b.report.Figure(report.ResumeMillis, report.Infinite)
 	}
@@ -295,7 +311,13 @@ func (b *breadth) grade(ctx context.Context) error {
 	}
 	each(tasks, max(2, len(b.hosts)/b.Shards), func(_ int, task *work.Task) {
 		defer task.Retain()()
-		each(b.residents[task], work.Width, func(_ int, m *resident) { b.conclude(ctx, b.call(ctx, m.box, m.state.Grade())) })
+		each(b.residents[task], work.Width, func(_ int, m *resident) {
+			call, began := m.state.Grade(), time.Now()
+			err := b.call(ctx, m.box, call)
+			b.time("resident's call: "+string(call.Kind), time.Since(began), err)
+			b.finished("grade", m.box, err != nil)
+			b.conclude(ctx, err)
+		})
 	})
 	return nil
 }

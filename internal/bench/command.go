@@ -71,7 +71,7 @@ func (c *common) register(cmd *cobra.Command) {
 
 func profileCommand(name, short string, samples uint) *cobra.Command {
 	var flags common
-	var shard string
+	var shard, recordDir string
 	var withFloor bool
 	config, runs := Config{Profile: name}, uint(1)
 	cmd := &cobra.Command{Use: name, Short: short}
@@ -94,6 +94,8 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 	case "breadth":
 		config.Slice.register(cmd)
 		cmd.Flags().StringVar(&shard, "shard", "", "as `i/n`: be driver i of n, from 0; all need the same --seed")
+		// Off, as a short run needs only its report. It gains no speed. deploy/fleet.sh turns it on. See journal/runs/fleet-table.md.
+		cmd.Flags().StringVar(&recordDir, "record", "", "a `directory` for the report after each phase, and a log of every failure and retry")
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config.Tasks, config.Samples = int(flags.tasks), int(samples)
@@ -106,8 +108,16 @@ func profileCommand(name, short string, samples uint) *cobra.Command {
 		if err := config.Slice.check(); err != nil {
 			return err
 		}
+		if recordDir != "" {
+			recorder, err := config.recordIn(recordDir)
+			if err != nil {
+				return err
+			}
+			defer recorder.file.Close()
+		}
 		var retries atomic.Int64
 		yard, err := client.FromEnv(client.UncheckedKeys(), client.WithRetryHook(func(err error) {
+			config.setback(err)
 			if n := retries.Add(1); n&(n-1) == 0 {
 				slog.Warn("retrying", "retries", n, "err", err)
 			}

@@ -94,7 +94,9 @@ func (r *run) answerAgain(ctx context.Context, t *ticket, answer work.Call) erro
 	if err == nil {
 		err = r.call(ctx, t.box, answer)
 	}
-	r.time(report.Preempted, time.Since(r.preemption.resumedAt), err)
+	took := time.Since(r.preemption.resumedAt)
+	slog.Debug("answered again", "sandbox", t.box.ID, "after", report.Millis(took))
+	r.time(report.Preempted, took, err)
 	return err
 }
 
@@ -112,7 +114,14 @@ func (r *run) pauseAll(ctx context.Context) error {
 
 	slog.Info("pausing everything", "sandboxes", len(p.tickets))
 	labels := map[string]string{driverLabel: r.driver()}
-	err := r.do(ctx, func(ctx context.Context) error { return r.pause(ctx, client.Batch{Labels: labels}) })
+	progress := func(o *api.Outcome, _, _ int) {
+		slog.Debug("paused", "sandbox", o.Id, "after", report.Millis(time.Since(p.pausedAt)))
+		if t := p.tickets[o.Id]; t != nil && o.Failure == nil {
+			r.time(report.Paused, time.Since(p.pausedAt), nil)
+			r.finished("pause", t.box, false)
+		}
+	}
+	err := r.do(ctx, func(ctx context.Context) error { return r.pause(ctx, client.Batch{Labels: labels, Progress: progress}) })
 	r.report.Figure(report.PauseMillis, millis(time.Since(p.pausedAt), err))
 	if err != nil {
 		return fmt.Errorf("pause: %w", err)

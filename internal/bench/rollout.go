@@ -16,6 +16,7 @@ import (
 // group follows the rollouts of one fork, and their branches.
 type group struct {
 	*run
+	number int
 	// graded ends when every rollout is graded or has failed.
 	graded sync.WaitGroup
 	// linger, if not nil, keeps graded rollouts live until it is closed.
@@ -30,9 +31,8 @@ type group struct {
 // rollout is one sandbox on its way through a plan.
 type rollout struct {
 	*group
-	box *client.Sandbox
-	// waited is the time so far that counts towards the group's wait.
-	waited time.Duration
+	box    *client.Sandbox
+	waited account
 	// back is closed when the preemption has tried to resume the sandbox; it is nil once it has answered.
 	back *ticket
 }
@@ -40,6 +40,7 @@ type rollout struct {
 // play runs a group that was due at the given time, and records its wait. It
 // returns when all are graded; g.gone then tells when all are destroyed.
 func (g *group) play(ctx context.Context, spec work.Group, plans []*work.Plan, due time.Time) {
+	g.number = spec.Number
 	members, err := g.spawn(ctx, spec.Task, len(plans))
 	if err != nil {
 		for range plans {
@@ -49,7 +50,7 @@ func (g *group) play(ctx context.Context, spec work.Group, plans []*work.Plan, d
 		forked, answers := time.Since(due), make([]error, len(plans))
 		steady := g.preemption.steady()
 		each(members, 0, func(i int, m *rollout) {
-			m.waited = forked
+			m.waited.addFork(forked)
 			answers[i] = m.start(ctx, plans[i])
 		})
 		if steady && g.preemption.steady() && !g.FromScratch {
@@ -127,7 +128,8 @@ func (m *rollout) start(ctx context.Context, plan *work.Plan) error {
 		for i := 0; err == nil && i < len(plan.Steps); i++ {
 			err = m.step(ctx, plan.Steps[i])
 		}
-		m.finish(ctx, m.waited, err)
+		m.waited.log(m.number)
+		m.finish(ctx, m.waited.total, err)
 		m.pacer.ungraded.Add(-1)
 		m.graded.Done()
 		if err == nil && m.linger != nil {
@@ -187,7 +189,7 @@ func (m *rollout) step(ctx context.Context, step work.Step) error {
 	watch, cancel := m.preemptible(ctx)
 	defer cancel()
 	began = time.Now()
-	err := m.callAs(watch, m.box, step.Call, key)
+	exit, err := m.callAs(watch, m.box, step.Call, key)
 	took := time.Since(began)
 	if err != nil && !isWrong(err) && watch.Err() != nil && ctx.Err() == nil {
 		// The command may be paused halfway. The same key finds it again.
@@ -196,11 +198,11 @@ func (m *rollout) step(ctx context.Context, step work.Step) error {
 			return err
 		}
 		began = time.Now()
-		err = m.callAs(ctx, m.box, step.Call, key)
+		exit, err = m.callAs(ctx, m.box, step.Call, key)
 		took += time.Since(began)
 	}
-	m.waited += took
-	slog.Debug("call", "sandbox", m.box.ID, "kind", step.Call.Kind, "took", report.Millis(took), "waited", report.Millis(m.waited))
+	m.waited.addCall(took, exit)
+	slog.Debug("call", "sandbox", m.box.ID, "kind", step.Call.Kind, "took", report.Millis(took), "waited", report.Millis(m.waited.total))
 	m.time("call: "+string(step.Call.Kind), took, err)
 	return err
 }
@@ -234,14 +236,14 @@ func (m *rollout) branch(ctx context.Context, plans []*work.Plan, answer work.Ca
 	m.preemption.forks.enter()
 	if m.back != nil && m.preemption.begun.Err() != nil {
 		m.preemption.forks.leave()
-		m.waited += max(0, m.preemption.requested().Sub(began))
+		m.waited.addSnapshot(max(0, m.preemption.requested().Sub(began)))
 		if err := m.recover(ctx, answer); err != nil {
 			return err
 		}
 		return m.branch(ctx, plans, answer)
 	}
 	snap, err := m.snapshot(ctx, m.box, nil)
-	m.waited += time.Since(began)
+	m.waited.addSnapshot(time.Since(began))
 	m.time("call: branch snapshot", time.Since(began), err)
 	if err != nil {
 		m.preemption.forks.leave()
@@ -253,7 +255,7 @@ func (m *rollout) branch(ctx context.Context, plans []*work.Plan, answer work.Ca
 		boxes, err := m.fork(ctx, snap, len(plans), m.options(true))
 		children := m.enrol(boxes)
 		m.preemption.forks.leave()
-		waited += time.Since(began)
+		waited.addFork(time.Since(began))
 		each(plans, 0, func(i int, plan *work.Plan) {
 			if err != nil {
 				m.finish(ctx, 0, fmt.Errorf("branch of %s: %w", m.box.ID, err))

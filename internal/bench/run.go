@@ -41,6 +41,10 @@ type Config struct {
 	Patience time.Duration
 	// OnFailure, if set, hears of every failure and wrong answer. The report keeps only the first few.
 	OnFailure func(error)
+	// OnSetback, if set, hears of every refusal that is retried, and every interrupted command.
+	OnSetback func(error)
+	// OnPhase, if set, is given the report so far after each of breadth's phases.
+	OnPhase func(*report.Report) error
 }
 
 // Labels on what a run makes.
@@ -218,6 +222,7 @@ func patiently[T any](ctx context.Context, r *run, call func(context.Context) (T
 			return result, err
 		}
 		r.report.Count(report.Retries, 1)
+		r.setback(err)
 	}
 }
 
@@ -229,15 +234,17 @@ func (r *run) do(ctx context.Context, call func(context.Context) error) error {
 
 // call runs a call and checks its answer.
 func (r *run) call(ctx context.Context, box *client.Sandbox, call work.Call) error {
-	return r.callAs(ctx, box, call, client.NewKey())
+	_, err := r.callAs(ctx, box, call, client.NewKey())
+	return err
 }
 
-func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, key string) error {
+func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, key string) (*api.Exit, error) {
 	result, err := patiently(ctx, r, func(ctx context.Context) (*client.Result, error) {
 		return box.Exec(ctx, &api.ExecRequest{Target: &api.Target{Key: key}, Script: call.Script, Stdin: call.Stdin}, client.Output{})
 	})
 	if api.KindOf(err) == api.Interrupted { // its answer must be right all the same
 		r.report.Count(report.Interrupted, 1)
+		r.setback(fmt.Errorf("%s on %s: %w", box.ID, box.Host(), err))
 		r.report.Interruption(api.FailureOf(err).Message)
 		err = api.Uninterrupted(err)
 	}
@@ -249,9 +256,9 @@ func (r *run) callAs(ctx context.Context, box *client.Sandbox, call work.Call, k
 		err = call.Check(int(result.Exit.Code), result.Stdout, result.Stderr)
 	}
 	if err != nil {
-		return fmt.Errorf("%s in %s on %s: %w", call.Kind, box.ID, box.Host(), err)
+		return nil, fmt.Errorf("%s in %s on %s: %w", call.Kind, box.ID, box.Host(), err)
 	}
-	return nil
+	return result.Exit, nil
 }
 
 // countGrade records whether a grading command would have passed the default bound on lost time. The benchmark's calls set none.
@@ -387,6 +394,13 @@ func (r *run) find(ctx context.Context, labels map[string]string) (*client.Snaps
 // time records a sample, which is infinite if the thing failed.
 func (r *run) time(name string, took time.Duration, err error) {
 	r.report.Time(name, millis(took, err))
+}
+
+// finished records that a sandbox has done its part of one of breadth's phases.
+func (r *run) finished(phase string, box *client.Sandbox, failed bool) {
+	if r.Profile == "breadth" {
+		r.report.Finished(phase, box.Host(), time.Now(), failed)
+	}
 }
 
 func millis(took time.Duration, err error) report.Number {

@@ -204,6 +204,13 @@ func pauseCommand() *cobra.Command {
 	})
 }
 
+func holdCommand() *cobra.Command {
+	cmd, o := batchCommand("hold", "Have the hosts do `pause --hold`, and return before anything is saved")
+	return define(cmd, func(ctx context.Context, s *session, ids []string) error {
+		return s.batch(ctx, (*client.Client).Hold, "Holding", "Began to pause", ids, o)
+	})
+}
+
 func resumeCommand() *cobra.Command {
 	cmd, o := batchCommand("resume", "Start paused sandboxes, and take lost ones back to their last acknowledged state")
 	placementFlags(cmd, o)

@@ -59,6 +59,18 @@ func (g *Gateway) Pause(ctx context.Context, req *api.BatchRequest, out *connect
 	})
 }
 
+// Hold implements Yard.
+func (g *Gateway) Hold(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
+	if req.Deadline != nil {
+		return invalid("a hold has no deadline; give it to the pause that follows")
+	}
+	req.Hold = true
+	return g.runBatch(context.WithValue(ctx, detachedKey{}, true), req, g.ledger.ListSandboxes, g.pauseRound, pausing, out.Send)
+}
+
+// detachedKey marks the context of a Hold, whose hosts answer before they have saved anything.
+type detachedKey struct{}
+
 // Park implements Yard.
 func (g *Gateway) Park(ctx context.Context, req *api.BatchRequest, out *connect.ServerStream[api.Progress]) error {
 	park := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
@@ -342,7 +354,7 @@ func callHosts(ctx context.Context, live map[*peer][]string, call hostCall, key 
 		hosts.Go(func() {
 			var calls errgroup.Group
 			calls.SetLimit(hostCalls)
-			for ids := range slices.Chunk(ids, hostBatch) {
+			for _, ids := range ledger.ByFamily(ids, hostBatch) {
 				calls.Go(func() error {
 					var res *api.HostOutcomes
 					err := p.do(ctx, func(ctx context.Context, p *peer) (err error) {
@@ -412,17 +424,18 @@ func (g *Gateway) pauseRound(ctx context.Context, req *api.BatchRequest, records
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	if len(commits) > 0 {
-		writing.Go(func() { report(g.commitPauses(ctx, commits)...) })
+		writing.Go(func() { report(commitPauses(ctx, g.ledger, commits)...) })
 	}
 	pause := func(host apiconnect.HostClient, ctx context.Context, batch *api.HostBatch) (*api.HostOutcomes, error) {
 		batch.Hold, batch.Deadline, batch.Labels = req.Hold, timeToPause(ctx, req), req.Labels
+		batch.Detached = ctx.Value(detachedKey{}) != nil
 		return host.Pause(ctx, batch)
 	}
 	g.onHosts(pause)(ctx, req, others, report)
 }
 
-func (g *Gateway) commitPauses(ctx context.Context, commits []ledger.Commit) (outcomes []*api.Outcome) {
-	for i, err := range g.ledger.CommitEach(ctx, commits) {
+func commitPauses(ctx context.Context, records *ledger.Ledger, commits []ledger.Commit) (outcomes []*api.Outcome) {
+	for i, err := range records.CommitEach(ctx, commits) {
 		record := commits[i].Put[0].(*ledger.Sandbox)
 		if errors.Is(err, ledger.ErrConflict) {
 			err = api.Errorf(api.Moved, "it keeps changing")

@@ -25,7 +25,7 @@ import (
 
 const (
 	// lostAfter outlasts an election in etcd.
-	lostAfter    = ledger.DefaultTerm
+	lostAfter    = ledger.ShortTerm
 	pingInterval = 250 * time.Millisecond
 	// clusterInterval is how often the gateway asks whose etcd it is.
 	clusterInterval = 500 * time.Millisecond

@@ -14,8 +14,8 @@ import (
 	"github.com/forkyard/forkyard/internal/wire"
 )
 
-// selfPatience outlasts a failover, and leaves E2B's SDKs an answer before their own timeout.
-const selfPatience = 25 * time.Second
+// selfPatience outlasts a failover with the default lease, and leaves E2B's SDKs an answer before their own timeout.
+const selfPatience = 45 * time.Second
 
 // dockerPatience outlasts an outage of etcd that hosts ride out.
 const dockerPatience = 10 * time.Minute
@@ -31,13 +31,13 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 	if len(keys) > 0 {
 		key = keys[0]
 	}
-	self, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(selfPatience), client.AcceptInterrupted(), client.UncheckedKeys())
+	self, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(selfPatience), client.AcceptInterrupted(), client.UncheckedKeys(), client.WithoutRecovery())
 	if err != nil {
 		listener.Close()
 		return err
 	}
 	// Docker's clients cannot ask again, and wait for a command's output for as long as it takes.
-	strict, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(dockerPatience), client.UncheckedKeys())
+	strict, err := client.New("http://"+listener.Addr().String(), key, client.WithPatience(dockerPatience), client.UncheckedKeys(), client.WithoutRecovery())
 	if err != nil {
 		listener.Close()
 		return err

@@ -9,14 +9,14 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 )
 
-// Of a failover's 20 s, silence and rule 5's wait take 13. So that the rest is not spent on the
+// Most of a failover is silence and rule 5's wait. So that no more is then spent on the
 // store, a sandbox's failover target fetches its saved state during the wait. This is all advice: nothing is claimed or run.
 
 // proofTimeout is how long a host has to show that it can take a lost sandbox, if there is another to ask.
 const proofTimeout = 500 * time.Millisecond
 
-// failoverWait is about how long a sandbox's callers have waited when its dead host is fenced.
-const failoverWait = 13 * time.Second
+// failoverWait is the least that a sandbox's callers have waited when its dead host is fenced.
+var failoverWait = ledger.ShortTerm + ledger.RenewInterval + ledger.FenceDelay(ledger.ShortTerm)
 
 // failoverTarget returns the host that a sandbox should go to once its own has died.
 // Gateways agree on it without talking, and it is the same for siblings.

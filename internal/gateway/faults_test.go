@@ -223,7 +223,7 @@ func TestLostSandboxesKeepTheirPlaceInAHostsQueue(t *testing.T) {
 	boxes, fence := y.doomed(1)
 	fence()
 	must(y.Resume(t.Context(), client.Batch{Sandboxes: boxes}))
-	if waited := time.Duration(max(y.hosts["a"].waited.Load(), y.hosts["b"].waited.Load())); waited < 2*ledger.DefaultTerm {
+	if waited := time.Duration(max(y.hosts["a"].waited.Load(), y.hosts["b"].waited.Load())); waited < 2*ledger.ShortTerm {
 		t.Errorf("it was said to have waited %v", waited)
 	}
 }

@@ -66,6 +66,11 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 	if req.Spec.GetRestrictions() != nil && g.ledger.Level() < level.Four {
 		return nil, invalid("dropping a capability, or no-new-privileges, needs `forkyard raise-level`")
 	}
+	if req.GetReplaces() != nil {
+		if err := (replacement{g, req}).check(); err != nil {
+			return nil, err
+		}
+	}
 	timing := &api.Timing{}
 	deadline := time.Now().Add(req.Queue.AsDuration())
 	for {
@@ -135,18 +140,25 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 	}
 	err = g.reserve(ctx, req.Key, groups, from.wish, deadline)
 	timing.QueueUs += lap(&began)
-	repeated, first := false, uint64(0)
+	repeated, first, ttl := false, uint64(0), req.Ttl.AsDuration()
+	old, replaces := from.record.(*ledger.Sandbox)
+	if err == nil && replaces {
+		ttl, err = old.TTL, replacement{g, req}.endIfNeeded(ctx, old)
+	}
 	if err == nil {
 		first, err = g.firstGeneration(ctx, req) // a restore from here on ends those hosts, and so fails the fork
 	}
 	if err == nil {
 		for i := range children {
-			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: req.Ttl.AsDuration(), Starting: true, Generation: first}
+			children[i] = &ledger.Sandbox{Incarnation: groups[i/groupSize].peer.id, Spec: spec, Labels: labels, TTL: ttl, Starting: true, Generation: first}
 		}
 		children, repeated, err = g.ledger.Fork(ctx, req.Key, from.record, children)
 		timing.EtcdUs += lap(&began)
 	}
 	if err == nil && !repeated {
+		if replaces {
+			replacement{g, req}.tellHost(ctx, old)
+		}
 		return groups, 0, nil
 	}
 	g.release(ctx, groups)
@@ -177,6 +189,9 @@ func lap(since *time.Time) int64 {
 }
 
 func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, error) {
+	if req.GetReplaces() != nil {
+		return replacement{g, req}.source(ctx)
+	}
 	if name := req.GetImage(); name != "" {
 		image, err := g.imageIf(ctx, name, req.OnlyIf)
 		if api.KindOf(err) == api.NotFound {
@@ -401,6 +416,9 @@ func (g *Gateway) start(ctx context.Context, req *api.ForkRequest, try ledger.Tr
 			child.Generation = first
 		}
 		res.Sandboxes = append(res.Sandboxes, child.API(owner))
+	}
+	if keepsHeir(req, err) {
+		return res, nil
 	}
 	if kind := api.KindOf(err); err != nil && kind != api.Unavailable {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)

@@ -10,18 +10,25 @@ import (
 	"github.com/forkyard/forkyard/api/apiconnect"
 )
 
+// yardService is the whole Yard service.
+type yardService struct {
+	*Gateway
+	*silences
+}
+
 // yard returns the Yard service under the operator's rules.
 func (g *Gateway) yard() apiconnect.YardHandler {
+	whole := yardService{g, &silences{gateway: g}}
 	if g.noOpenEgress {
-		return listedEgressOnly{g}
+		return listedEgressOnly{whole}
 	}
-	return g
+	return whole
 }
 
 // listedEgressOnly gives no sandbox open egress, but for the steps of a build.
 //
 // It refuses, and does not narrow: a task whose downloads failed would be scored.
-type listedEgressOnly struct{ *Gateway }
+type listedEgressOnly struct{ yardService }
 
 func (g listedEgressOnly) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResponse, error) {
 	if req.BuildStep {

@@ -241,10 +241,10 @@ func (g *Gateway) follow(ctx context.Context, record *ledger.Sandbox, owner ledg
 	return record, p, err
 }
 
-// awaitFence reports whether a dead host was fenced in the usual time, or came back. Its callers would
-// otherwise hear of that only after their backoff, which counts against the 20 s of a failover.
+// awaitFence reports whether a dead host was soon fenced, or came back. Its callers would
+// otherwise hear of that only after their backoff, which would lengthen a failover.
 func (g *Gateway) awaitFence(ctx context.Context, host ledger.Status) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*host.Term)
+	ctx, cancel := context.WithTimeout(ctx, 2*ledger.ShortTerm)
 	defer cancel()
 	for sleep(ctx, 50*time.Millisecond) == nil {
 		if now, _ := g.members.Get(host.ID); now.State != ledger.Dead {

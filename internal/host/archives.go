@@ -9,7 +9,7 @@ import (
 )
 
 func (g guest) WriteArchive(ctx context.Context, req *api.WriteArchiveRequest) (*api.GuestResponse, error) {
-	return g.write(ctx, req.Target, &req.Tar, func(in *instance) error { return in.Files().WriteArchive(ctx, req) })
+	return g.write(ctx, req.Target, &req.Tar, func(ctx context.Context, in *instance) error { return in.Files().WriteArchive(ctx, req) })
 }
 
 func (g guest) ReadArchive(ctx context.Context, req *api.PathRequest, out *connect.ServerStream[api.ReadFileResponse]) error {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -32,6 +33,8 @@ type box struct {
 
 	// live is nil unless the sandbox is here. It is written under lock.
 	live atomic.Pointer[instance]
+	// hold is set while the host owes the sandbox a pause that nobody waits for. It outlasts a rollback.
+	hold atomic.Pointer[pendingHold]
 	// record is the latest that this host has seen, or nil. Guarded by lock.
 	record *ledger.Sandbox
 	// leftLog is guarded by lock too.
@@ -211,7 +214,7 @@ func (h *Host) startLocked(ctx, life context.Context, b *box, beforeRunning func
 	if err := take(ctx, h.working); err != nil {
 		return err
 	}
-	defer func() { <-h.working }()
+	defer h.stuck.watch(h.chunks, func() { <-h.working }, b.record)()
 	if err := h.mayUseRecords(ctx); err != nil {
 		return err
 	}
@@ -241,7 +244,7 @@ func startOptions(record *ledger.Sandbox) sandbox.Options {
 func (h *Host) installLocked(b *box, started Life) {
 	in := &instance{Life: started, began: new(*b.record)}
 	in.Sandbox, _ = started.(*sandbox.Sandbox) // a paper one has no inside
-	h.governor.Add(b.id, in.Sandbox)
+	h.governor.Add(b.id, cmp.Or(b.record.Parent, b.record.Spec.GetImage()), in.Sandbox)
 	h.list(in)
 	b.live.Store(in)
 	if period := b.record.Spec.GetSaveEvery().AsDuration(); period > 0 && in.Sandbox != nil {

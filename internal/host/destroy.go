@@ -17,6 +17,9 @@ const destroyPatience = time.Second
 
 // Destroy implements Host.
 func (h *Host) Destroy(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
+	if req.GivesUp {
+		return giveUp(ctx, h, req)
+	}
 	boxes, busy, err := h.lockToDestroy(ctx, req)
 	if err != nil {
 		return nil, err

@@ -35,6 +35,7 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 		if err != nil {
 			return err
 		}
+		in.Sandbox.Commands().Numbers.Skip()
 		conn = &forwarded{Conn: conn, beforeClose: sync.OnceFunc(func() {
 			if gatewayIsGone(ctx) {
 				in.Sandbox.Commands().NoteCut()

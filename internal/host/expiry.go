@@ -8,6 +8,7 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
@@ -49,7 +50,7 @@ func (h *Host) overdue(lives map[string]*api.Life) (ids []string) {
 // noteOutages records when all sandboxes' calls may have been waiting.
 func (h *Host) noteOutages() {
 	go h.noteAbsentStore()
-	for last := time.Now(); sleep(h.life, leastWait/2); last = time.Now() {
+	for last := time.Now(); tick.Sleep(h.life, leastWait/2); last = time.Now() {
 		if h.troubledSince(last.Add(-2 * stall.Interval)) {
 			h.noteOutage(last.Add(-stall.Tolerated))
 		}
@@ -64,7 +65,7 @@ func (h *Host) noteOutage(from time.Time) {
 
 // noteAbsentStore keeps asking the store, as an owner may be waiting for it elsewhere while nothing here reads.
 func (h *Host) noteAbsentStore() {
-	for heard := time.Now(); sleep(h.life, leastWait); {
+	for heard := time.Now(); tick.Sleep(h.life, leastWait); {
 		if len(h.instances()) == 0 || h.storeAnswers(heard) {
 			heard = time.Now()
 		}
@@ -94,7 +95,9 @@ func (h *Host) attend(ids []string) (done func()) {
 	for i, id := range ids {
 		boxes[i] = h.enterBox(id)
 	}
+	h.moving.Add(int64(len(ids)))
 	return func() {
+		h.moving.Add(-int64(len(ids)))
 		for _, b := range boxes {
 			h.leaveBox(b)
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -42,6 +43,7 @@ func openCache(ctx context.Context, config Config, scratch *pack.Scratch) (*cach
 	chunks, err := cache.New(cache.Config{
 		Dir: filepath.Join(config.Dir, "cache"), ScratchDir: scratchDir(config), Store: config.Store, MaxBytes: config.CacheBytes,
 		MemoryBytes: min(max(debug.SetMemoryLimit(-1)/cacheShare, 32<<20), 256<<20), Scratch: scratch,
+		MaxStoreReads: max(32, min(3*runtime.NumCPU(), 96)), // a resume keeps a large host busy only with that many
 	})
 	if err != nil {
 		return nil, err

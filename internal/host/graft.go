@@ -55,7 +55,7 @@ func (h *Host) graft(ctx context.Context, id string, grafts []*api.Graft, source
 	if err != nil {
 		return err
 	}
-	up, err := h.saves.Begin(ctx, save.Options{Hurry: true})
+	up, err := h.saves.Begin(ctx, save.Options{Hurry: true, Movable: true})
 	if err != nil {
 		return err
 	}

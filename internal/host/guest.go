@@ -10,6 +10,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -47,12 +48,13 @@ func (h *Host) call(ctx context.Context, target *api.Target, fn func(*instance) 
 	return in.began.Generation, err
 }
 
-func (h *Host) change(ctx context.Context, target *api.Target, fn func(*instance) error) (*api.GuestResponse, error) {
+func (h *Host) change(ctx context.Context, target *api.Target, fn func(context.Context, *instance) error) (*api.GuestResponse, error) {
+	ctx, number := command.Numbered(ctx)
 	generation, err := h.call(ctx, target, func(in *instance) error {
 		defer in.followers().Overtake(time.Now())
-		return fn(in)
+		return fn(ctx, in)
 	})
-	return &api.GuestResponse{Generation: generation}, err
+	return &api.GuestResponse{Generation: generation, Number: *number}, err
 }
 
 // events passes a command's events on while this host may answer. awaited says that the caller only waits for its end,
@@ -81,7 +83,7 @@ func (h *Host) events(ctx context.Context, in *instance, key string, out *connec
 }
 
 func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.ServerStream[api.ExecEvent]) error {
-	ctx = phase.Begin(ctx)
+	ctx, number := command.Numbered(phase.Begin(ctx))
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		began := time.Now()
 		// A retry starts nothing, and its command may be waiting for it.
@@ -93,7 +95,7 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 			}
 			var done func()
 			err := in.Commands().AwaitWith(ctx, &req.Stdin, func() (err error) {
-				done, err = g.governor.AdmitCommand(ctx, in.Sandbox, req.HasBound())
+				done, err = g.governor.AdmitCommand(ctx, in.Sandbox, req)
 				return err
 			})
 			if done != nil {
@@ -107,7 +109,8 @@ func (g guest) Exec(ctx context.Context, req *api.ExecRequest, out *connect.Serv
 		send, unfollow := g.events(ctx, in, req.Target.GetKey(), out, !req.KeepStdin && req.Pty == nil, false)
 		var exit *api.ExecEvent
 		err := in.Commands().Exec(ctx, req, func(event *api.ExecEvent) error {
-			if event.GetStarted() != nil {
+			if started := event.GetStarted(); started != nil {
+				started.Number = *number
 				req.Stdin = nil // the sandbox has it now, in a pool that is bounded
 			}
 			if event.GetExit() == nil {
@@ -179,7 +182,7 @@ func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *conn
 func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResponse, error) {
 	began := time.Now()
 	var amended *api.Stalled
-	res, err := g.change(ctx, req.Target, func(in *instance) (err error) {
+	res, err := g.change(ctx, req.Target, func(ctx context.Context, in *instance) (err error) {
 		if req.DelayedUs > 0 && in.Sandbox != nil {
 			amended, err = in.Sandbox.Commands().ReportDelay(ctx, req)
 			onlyReports := len(req.Data) == 0 && !req.Close && req.Offset == nil && req.HeldUs == 0
@@ -194,20 +197,20 @@ func (g guest) Input(ctx context.Context, req *api.InputRequest) (*api.GuestResp
 }
 
 func (g guest) Signal(ctx context.Context, req *api.SignalRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Commands().Signal(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Commands().Signal(ctx, req) })
 }
 
 func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Commands().Resize(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Commands().Resize(ctx, req) })
 }
 
 func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
-	return g.write(ctx, req.Target, &req.Data, func(in *instance) error { return in.Files().WriteFile(ctx, req) })
+	return g.write(ctx, req.Target, &req.Data, func(ctx context.Context, in *instance) error { return in.Files().WriteFile(ctx, req) })
 }
 
 // write is change for a call that writes *body. That is charged to one pool while it waits, and to another until it has been written.
-func (h *Host) write(ctx context.Context, target *api.Target, body *[]byte, fn func(*instance) error) (*api.GuestResponse, error) {
-	return h.change(ctx, target, func(in *instance) error {
+func (h *Host) write(ctx context.Context, target *api.Target, body *[]byte, fn func(context.Context, *instance) error) (*api.GuestResponse, error) {
+	return h.change(ctx, target, func(ctx context.Context, in *instance) error {
 		size, giveBack := len(*body), func() {}
 		defer func() { giveBack() }()
 		if err := in.Commands().AwaitWith(ctx, body, func() (err error) {
@@ -218,20 +221,20 @@ func (h *Host) write(ctx context.Context, target *api.Target, body *[]byte, fn f
 		}); err != nil {
 			return err
 		}
-		return fn(in)
+		return fn(ctx, in)
 	})
 }
 
 func (g guest) MakeDir(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Files().MakeDir(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files().MakeDir(ctx, req) })
 }
 
 func (g guest) Remove(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Files().Remove(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files().Remove(ctx, req) })
 }
 
 func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(in *instance) error { return in.Files().Move(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files().Move(ctx, req) })
 }
 
 func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.ListCommandsResponse, err error) {
@@ -239,6 +242,9 @@ func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.L
 	res.Generation, err = g.call(ctx, target, func(in *instance) (err error) {
 		res.Commands, err = in.Commands().ListCommands(ctx)
 		res.Ended = in.Commands().ListEnded()
+		if in.Sandbox != nil {
+			res.StartedFrom = in.Sandbox.Commands().Numbers.StartedFrom()
+		}
 		return err
 	})
 	return res, err

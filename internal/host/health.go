@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -80,9 +81,10 @@ func (s notingStore) note(ctx context.Context, bytes int, err error) {
 func (h *Host) writer() blob.Store { return notingStore{h.config.Store, &h.store} }
 
 // keepProbingWrites runs apart from the other probe, which may be waiting for a write.
+// Any write, also the probe's own, spares one turn, so writes are at most probeInterval apart.
 func (h *Host) keepProbingWrites() {
-	for delay := failingInterval; sleep(h.life, delay); delay = probeInterval {
-		if h.storeProblem() == "" {
+	for delay := failingInterval; sleep(h.life, delay); delay = probeInterval / 2 {
+		if h.storeProblem() == "" && !h.store.WasWritten() {
 			h.probeWrites()
 		}
 	}
@@ -139,7 +141,7 @@ func (health *Health) Check() error {
 // logProblems logs the problems whenever they change.
 func (h *Host) logProblems() {
 	var last []string
-	for sleep(h.life, time.Second) {
+	for tick.Sleep(h.life, time.Second) {
 		now := h.problems()
 		switch {
 		case slices.Equal(now, last):

@@ -56,6 +56,8 @@ type Config struct {
 	// Address is where other roles reach this host.
 	Address string
 	Dir     string
+	// Lease is how long sandboxes run on while the host reaches neither etcd nor the store. Below level 4, and if it is zero, it is ledger.ShortTerm.
+	Lease time.Duration
 	// CacheBytes bounds the chunk cache on disk.
 	CacheBytes int64
 	Keys       *wire.Keys
@@ -96,6 +98,13 @@ type Host struct {
 	fetching chan struct{}
 	// alone is held to pause a sandbox for which there was no room beside others.
 	alone chan struct{}
+	// unstored bounds the bytes of the groups that have given up their turn at pausing, and wait for the store.
+	unstored *semaphore.Weighted
+	stuck    stuckStarts
+	// loading bounds the batches whose packs are being fetched.
+	loading chan struct{}
+	// moving counts the sandboxes of the pauses and resumes that are under way.
+	moving atomic.Int64
 	// resuming bounds the sandboxes of batches that have been claimed and not yet started.
 	resuming  *semaphore.Weighted
 	batches   batches
@@ -141,7 +150,7 @@ type Host struct {
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
 // Any other return means that the sandboxes must be killed.
 func Run(ctx context.Context, config Config, given *warden.Daemon) error {
-	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Keeper: given.Keeper, Whole: given.Whole, Ceiling: given.Ceiling}
+	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Keeper: given.Keeper, Whole: given, Ceiling: given.Ceiling}
 	return run(ctx, config, kept, func(h *Host) error { return h.open(given) })
 }
 
@@ -153,7 +162,8 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		pausing: make(chan struct{}, 3+given.Cores/8),
 		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
 	}
-	h.resuming = semaphore.NewWeighted(4 * int64(cap(h.working)))
+	h.stuck, h.loading = make(stuckStarts, stuckShare*cap(h.working)), make(chan struct{}, loadingAtOnce)
+	h.resuming, h.unstored = semaphore.NewWeighted(4*int64(cap(h.working))), semaphore.NewWeighted(mostUnstored)
 	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"), h.ledger.ClusterID())
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)
@@ -197,7 +207,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	go h.pastLogs.Run(h.life)
 	go h.keepWitnesses()
 	go h.witnessSaves()
-	go h.publishWitnesses()
+	go h.sweepWitnesses()
 	h.salvaging.Go(h.inherit)          // only now, so that whoever hears of a loss finds this host to resume on
 	if blob.Replicated(config.Store) { // a directory is as near as the cache
 		go h.warmImages()
@@ -247,7 +257,7 @@ func (h *Host) open(given *warden.Daemon) (err error) {
 	config.CaptureMemory = debug.SetMemoryLimit(-1) / captureShare
 	config.StreamMemory = min(config.CaptureMemory, mostStreamMemory)
 	config.AdmitWake, config.AdmitCapture, config.AdmitTrial = gov.AdmitWake, gov.AdmitCapture, gov.AdmitTrial
-	config.WriteFits = gov.WriteFits
+	config.WriteFits, config.PlaceImageServer = gov.WriteFits, given.PlaceImageServer
 	config.Keeper, config.Disk, config.Store = given.Keeper, h.disk, &h.store
 	config.Level = h.ledger.Level
 	config.Fenced = func() bool { return !given.Fence.Open() }
@@ -270,7 +280,8 @@ func (h *Host) join(ctx context.Context) (err error) {
 	member := ledger.Member{
 		Name: h.config.Name, Role: ledger.Host, Address: h.config.Address, Cores: uint32(runtime.NumCPU()), Class: h.runtime.Class(),
 	}
-	checked, err := h.ledger.CheckName(ctx, member)
+	h.term.predecessor = ledger.IncarnationID(warden.TakePredecessor(h.config.Dir, h.config.Address))
+	checked, err := h.ledger.CheckName(ctx, member, h.term.predecessor)
 	if err != nil {
 		return err
 	}
@@ -281,6 +292,7 @@ func (h *Host) join(ctx context.Context) (err error) {
 	if err := h.checkStore(ctx, looking); err != nil {
 		slog.Warn("the store has not been checked; nothing is saved or resumed until it has", "error", err)
 	}
+	member.Term = h.config.lease()
 	sent := warden.Now()
 	if h.self, err = h.ledger.Register(ctx, member); err != nil {
 		return err
@@ -321,9 +333,12 @@ func (h *Host) renew() {
 func (h *Host) reportedLoad() *api.Load {
 	load := proto.CloneOf(h.load.Load())
 	load.Problems, load.Stranded, load.DiskFails = h.problems(), h.stranded(), h.disk.Problem() != ""
-	load.StoreUnchecked = h.storeUnchecked.Load()
+	load.StoreUnchecked, load.Moving = h.storeUnchecked.Load(), uint32(h.moving.Load())
 	if h.storageShort.Load() { // the host itself is healthy
 		load.Problems = append(load.Problems, "the store's capacity is spoken for, so it refuses new sandboxes and snapshots")
+	}
+	if problem := h.runtime.ShapeProblem(); problem != "" { // it is only slower for that
+		load.Problems = append(load.Problems, problem)
 	}
 	return load
 }

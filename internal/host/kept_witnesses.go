@@ -2,79 +2,59 @@ package host
 
 import (
 	"context"
-	"slices"
+	"maps"
 	"sync"
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
 )
 
-// keptWitnesses are those that this host has in the store. It needs the last, the last that follows a save, and the last two
-// that it has published, as other roles learn of a later one only at their next renewal (ledger/store_saved.go).
+// keptWitnesses are those that this host has in the store. It needs its last, and any that is or may become the published one
+// (ledger/store_saved.go).
 type keptWitnesses struct {
 	mu sync.Mutex
-	// plain is the name of the last, unless that follows a save.
-	plain string
-	// all has those that follow a save, and saved is the last of them.
-	all       []ledger.Witness
-	saved     ledger.Witness
-	published [2]ledger.Witness
+	// publishable has each whose write has begun, and says whether any of its writes followed a save.
+	publishable map[ledger.Witness]bool
+	// last is known to be stored.
+	last ledger.Witness
+	// needless has the names that the next sweep deletes. By then every role has heard of the witness that replaces them,
+	// and a store that allows one change a second to a name takes the deletion.
+	needless []string
 }
 
-// add returns the name of one that can be deleted at once, or "".
-func (k *keptWitnesses) add(w ledger.Witness, followsSave bool) (needless string) {
+func (k *keptWitnesses) add(w ledger.Witness, publishable bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	needless, k.plain = k.plain, ""
-	if followsSave {
-		k.all, k.saved = append(k.all, w), w
-	} else {
-		k.plain = w.Name()
+	if k.publishable == nil {
+		k.publishable = map[ledger.Witness]bool{}
 	}
-	return needless
+	k.publishable[w] = k.publishable[w] || publishable
 }
 
-// publish writes to etcd only if there has been a save since it last succeeded.
-func (k *keptWitnesses) publish(ctx context.Context, records *ledger.Ledger, self *ledger.Incarnation) error {
-	k.mu.Lock()
-	w, done := k.saved, k.published[0]
-	k.mu.Unlock()
-	if w == done {
-		return nil
-	}
-	if err := records.PublishWitness(ctx, self, w); err != nil {
-		return err
-	}
+func (k *keptWitnesses) noteStored(w ledger.Witness) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.published = [2]ledger.Witness{w, k.published[0]}
-	return nil
+	k.last = w
 }
 
-// takeNeedless must follow a publish that has succeeded, as one that has failed may still land.
-func (k *keptWitnesses) takeNeedless() (names []string) {
+// sweep sends at most one request, where the store deletes in batches. Calls must not overlap.
+func (k *keptWitnesses) sweep(ctx context.Context, published ledger.Witness, store blob.Store) {
+	_ = blob.DeleteAll(ctx, store, k.needless) // or else a janitor does
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	needed := append(k.published[:], k.saved)
-	k.all = slices.DeleteFunc(k.all, func(w ledger.Witness) bool {
-		if slices.Contains(needed, w) {
+	k.needless = nil
+	maps.DeleteFunc(k.publishable, func(w ledger.Witness, publishable bool) bool {
+		if !w.Before(k.last) || publishable && !w.Before(published) {
 			return false
 		}
-		names = append(names, w.Name())
+		k.needless = append(k.needless, w.Name())
 		return true
 	})
-	return names
 }
 
-// publishWitnesses sends no request on an idle host. A busy one deletes the witnesses of a second's saves in one.
-func (h *Host) publishWitnesses() {
-	kept := &h.witnesses.kept
-	for sleep(h.life, ledger.RenewInterval) {
-		if kept.publish(h.life, h.ledger, h.self) != nil {
-			continue
-		}
-		if needless := kept.takeNeedless(); len(needless) > 0 {
-			go func() { _ = blob.DeleteAll(h.life, h.config.Store, needless) }() // or else a janitor does
-		}
+// sweepWitnesses sends no request on an idle host.
+func (h *Host) sweepWitnesses() {
+	for sleep(h.life, probeInterval) {
+		h.witnesses.kept.sweep(h.life, h.ledger.PublishedWitness(), h.config.Store)
 	}
 }

@@ -105,12 +105,12 @@ func (h *Host) saveAll() error {
 }
 
 func (h *Host) retire() {
-	ctx, cancel := context.WithTimeout(context.Background(), h.self.Term/2)
+	ctx, cancel := context.WithTimeout(context.Background(), ledger.ShortTerm/2)
 	defer cancel()
 	// Retiring says that nothing runs here, so first make that true.
 	err := h.given.Ceiling.Kill(ctx)
 	if err == nil {
-		_ = h.witnesses.kept.publish(ctx, h.ledger, h.self) // the retirement reports an etcd that is away
+		_ = h.ledger.Renew(ctx, h.self, h.reportedLoad()) // it publishes the last save, and the retirement reports an etcd that is away
 		err = h.ledger.Retire(ctx, h.self.ID)
 	}
 	if err != nil {
@@ -187,7 +187,7 @@ func (h *Host) publishFilesLocked(b *box, capture *sandbox.Capture, lost *api.Fa
 	}
 	saved, err := up.Add(h.life, capture.Root, b.record.Root)
 	if err == nil {
-		err = up.Flush(h.life)
+		err = up.Flush(h.life, &saved)
 	}
 	if err != nil {
 		up.KeepFor(b.id)

@@ -13,7 +13,6 @@ import (
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
-	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
@@ -115,6 +114,14 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 		return h.resume(ctx, req, admitted)
 	}
 
+	// A batch takes no turn until its packs are here, or those that wait for one slow disk would soon have all the turns.
+	records := claimable(req)
+	if h.unfit(req.Elsewhere) == nil {
+		reachable, done := h.whileFit(true)
+		loadBatch(ctx, reachable, h.chunks, h.loading, h.stuck, records)
+		done()
+	}
+
 	// A batch that has waited already, for room or for a dead host's term, neither waits for others nor is waited for.
 	together := &h.batches
 	if req.Queue.AsDuration() > 0 || req.Waited.AsDuration() > time.Second {
@@ -128,8 +135,9 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	if err := h.resuming.Acquire(ctx, n); err != nil {
 		return nil, err
 	}
+	started := h.stuck.watch(h.chunks, func() { h.resuming.Release(n) }, records...)
 	res, err := h.resume(ctx, req, admitted)
-	h.resuming.Release(n)
+	started()
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +185,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			wasLost[b] = b.record != nil && !b.record.Paused()
 		}
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
-		h.prefetchResumedLocked(claimed)
+		h.chunks.PrefetchWhole(wholePacks(recordsOf(claimed)))
 		fit, done := h.whileFit(req.Elsewhere)
 		defer done()
 		outcomes := h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {
@@ -189,7 +197,7 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 				h.failLocked(b, in.LostMemory())
 				return errMoved // the gateway then finds it lost, and recovers it
 			}
-			if err := h.moveServicesLocked(b, req); err != nil {
+			if err := cmp.Or(holds{h}.callOffLocked(b, req, tried), h.moveServicesLocked(b, req)); err != nil {
 				return err
 			}
 			if err = h.startOrHandBackLocked(ctx, fit, b); err == nil && req.Key != "" && !b.record.ResumedBy(req.Key) {
@@ -232,25 +240,6 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 func warnUnsalvaged(outcome *api.Outcome, record *ledger.Sandbox, req *api.HostBatch) {
 	if req.Salvaged && len(req.Labels) == 0 && req.Generations[outcome.Id] == 0 && outcome.Generation > 1 && !record.TookSalvageOf(outcome.Generation-1) {
 		outcome.Warnings = append(slices.Clip(outcome.Warnings), "it was not lost, or had been recovered already, so it may lack its salvaged files")
-	}
-}
-
-// prefetchResumedLocked fetches whole the packs of many small siblings, images' aside.
-// They will want most of them, and the store is shorter of requests than of bytes.
-func (h *Host) prefetchResumedLocked(claimed map[*box]error) {
-	packs := map[pack.ID]bool{}
-	for b, err := range claimed {
-		if err != nil {
-			continue
-		}
-		for _, id := range b.record.Root.Packs {
-			if !id.IsShared() {
-				packs[id] = true
-			}
-		}
-	}
-	if len(claimed) >= leastSiblings && len(packs) <= len(claimed) {
-		h.chunks.PrefetchWhole(slices.Collect(maps.Keys(packs)))
 	}
 }
 
@@ -365,6 +354,9 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 			}
 			if err := h.ledger.CheckRewrite(b.record); err != nil {
 				return err
+			}
+			if in.Sandbox != nil {
+				in.Sandbox.Commands().Numbers.Skip()
 			}
 			if err := in.SetNetwork(ctx, req.Network.Common(b.record.Spec.GetNetwork())); err != nil {
 				return err

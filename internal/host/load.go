@@ -6,6 +6,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 // GetLoad implements Host.
@@ -56,6 +57,6 @@ func (h *Host) currentLoad(ctx context.Context) *api.Load {
 func (h *Host) report() {
 	for h.life.Err() == nil {
 		h.load.Store(h.currentLoad(h.life))
-		sleep(h.life, ledger.RenewInterval/2)
+		tick.Sleep(h.life, ledger.RenewInterval/2)
 	}
 }

@@ -76,6 +76,7 @@ type Runtime interface {
 	ResetConnections()
 	SavedLog(context.Context, snapshot.Root) (*api.CommandLog, error)
 	SetDeny([]netip.Prefix)
+	ShapeProblem() string
 	Slowness() uint64
 	Stalls() *stall.Tracker
 	WaitForStore()
@@ -137,8 +138,8 @@ func (in *instance) Commands() Commands {
 
 // Governor is what a host uses of a *governor.Governor.
 type Governor interface {
-	Add(name string, s *sandbox.Sandbox)
-	AdmitCommand(ctx context.Context, s *sandbox.Sandbox, bounded bool) (done func(), err error)
+	Add(name, family string, s *sandbox.Sandbox)
+	AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *api.ExecRequest) (done func(), err error)
 	AdmitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error)
 	AwaitRelease(context.Context, *sandbox.Sandbox) error
 	DiskIsShort(bytes uint64) bool

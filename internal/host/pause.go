@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/panics"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 const (
@@ -22,6 +23,11 @@ const (
 	pauseGroup = 32
 	// A capture that has taken slowCapture lets others of its group be written and committed meanwhile.
 	slowCapture = 3 * time.Second
+	// A group with less than smallGroup bytes is committed all at once.
+	smallGroup = 24 << 20
+	// Groups that only wait for the store hold no turn, as long as they have at most mostUnstored bytes on their way.
+	// That keeps every disk of a slow store at work. Each counts for at least a pack.
+	mostUnstored = 96 << 20
 	// commitInterval is how often a long pause looks for sandboxes whose packs have reached the store.
 	commitInterval = time.Second
 )
@@ -37,13 +43,30 @@ type pause struct {
 	hold bool
 	// alone says that no other pause is competing for the last of the host's room.
 	alone bool
+	// carriesOut, if set, is the hold that it is for. It leaves alone the sandboxes that no longer have that.
+	carriesOut *pendingHold
+	// awaitsStore is told of a group that has only so many bytes left to wait for.
+	awaitsStore func(bytes int64)
 	// lives has the times to live whose end it is for, if any.
 	lives map[string]*api.Life
 }
 
 // Pause implements Host.
 func (h *Host) Pause(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
-	return &api.HostOutcomes{Outcomes: h.pauseInTime(ctx, req, pause{key: req.Key, labels: req.Labels, hold: req.Hold, displaces: req.Displaces, lives: req.Lives})}, nil
+	how := pause{key: req.Key, labels: req.Labels, hold: req.Hold, displaces: req.Displaces, lives: req.Lives}
+	var outcomes []*api.Outcome
+	if req.Detached {
+		if err := h.mayUseRecords(ctx); err != nil {
+			return nil, err
+		}
+		outcomes, req.Ids = holds{h}.begin(req.Ids, how)
+	} else {
+		outcomes, req.Ids = holds{h}.follow(ctx, req.Ids)
+	}
+	if len(req.Ids) > 0 {
+		outcomes = append(outcomes, h.pauseInTime(ctx, req, how)...)
+	}
+	return &api.HostOutcomes{Outcomes: outcomes}, nil
 }
 
 // pauseAll pauses sandboxes together. Those for which the host had no room then go one
@@ -75,12 +98,19 @@ func (h *Host) pauseAll(ctx context.Context, ids []string, how pause) []*api.Out
 func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcomes []*api.Outcome) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(ids))), pauseGroup) {
+	for _, ids := range ledger.ByFamily(ids, pauseGroup) {
 		all.Go(func() {
 			var group []*api.Outcome
 			err := take(ctx, h.pausing)
 			if err == nil {
-				defer func() { <-h.pausing }()
+				how, leave := how, func() { <-h.pausing }
+				defer func() { leave() }()
+				how.awaitsStore = func(bytes int64) {
+					if bytes = max(bytes, pack.Size); h.unstored.TryAcquire(bytes) {
+						leave()
+						leave = func() { h.unstored.Release(bytes) }
+					}
+				}
 				err = h.withBoxes(ctx, ids, func(boxes []*box) (err error) {
 					group, err = h.pauseLocked(ctx, boxes, how)
 					return err
@@ -136,6 +166,9 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	saves := map[*box]*stopped{}
 	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {
+		if how.carriesOut != nil && b.hold.Load() != how.carriesOut {
+			continue
+		}
 		if b.record == nil || !b.record.PausedBy(how.key) { // else it has been resumed since
 			s := &stopped{box: b}
 			saves[b] = s
@@ -155,16 +188,22 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 			lastAdded = time.Now()
 		case <-time.After(commitInterval):
 		}
+		_ = up.Move(ctx, addedOf(pending)...) // the flush meets any failure again
 		if !lastAdded.IsZero() && time.Since(lastAdded) >= slowCapture {
 			_ = up.Cut(ctx) // a failure is the upload's, and the flush reports it
 			lastAdded, cut = time.Time{}, true
 		}
-		// A smaller upload may yet be written again under another name, and takes no time anyway.
-		if cut || !up.CanMove() {
+		if cut || up.Bytes() > smallGroup {
 			pending = h.commitStoredLocked(pending, up, how)
 		}
 	}
-	flushErr := flushStopped(ctx, up, pending)
+	var flushErr error
+	if roots := addedOf(pending); len(roots) > 0 {
+		if flushErr = up.Cut(ctx); flushErr == nil {
+			how.awaitsStore(up.Unstored())
+			flushErr = up.Flush(ctx, roots...)
+		}
+	}
 	pending = h.commitStoredLocked(pending, up, how)
 
 	var unsaved []string
@@ -201,18 +240,14 @@ func (h *Host) runOnLocked(s *stopped) {
 	}
 }
 
-// flushStopped stores those of saves that have been added to up.
-func flushStopped(ctx context.Context, up *save.Upload, saves []*stopped) error {
-	var added []*save.Saved
+// addedOf returns the roots of those that have been added to their upload.
+func addedOf(saves []*stopped) (added []*save.Saved) {
 	for _, s := range saves {
 		if s.capture != nil && s.err == nil {
 			added = append(added, &s.saved)
 		}
 	}
-	if len(added) == 0 {
-		return nil
-	}
-	return up.Flush(ctx, added...)
+	return added
 }
 
 // stopAndAddLocked captures a sandbox and adds it to up, when writing has room for it. A capture that had to wait

@@ -73,7 +73,12 @@ func (s *stopped) asPaused(up *save.Upload, how pause) func(*ledger.Sandbox) (le
 			setSaved(next, "", s.saved.Root, s.capture.Needs)
 			next.OpenFileBytes, next.Saved.Untried = s.capture.OpenFileBytes, s.capture.Trial.Untried()
 		}
-		next.Pause(how.key, how.displaces, how.hold)
+		if hold := s.box.hold.Load(); hold != nil && hold.appliesTo(next) { // a drain, say, has come before the hold's own turn
+			next.NotePause(hold.key)
+			next.Pause(how.key, false, true)
+		} else {
+			next.Pause(how.key, how.displaces, how.hold)
+		}
 		return ledger.Commit{Upload: up.ID()}, nil
 	}
 }
@@ -87,6 +92,7 @@ func (h *Host) finishPauseLocked(s *stopped) {
 	default:
 		s.capture.Release()
 		h.endLocked(s.box)
+		s.box.hold.Store(nil)
 		h.governor.Paused()
 	}
 }

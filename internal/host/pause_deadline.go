@@ -9,25 +9,31 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 // smallPause is the size below which all sandboxes count as alike.
 const smallPause = 32 << 20
 
-// pauseInTime is pauseAll. If there is a limit on its time, it saves the small sandboxes first, and so as many as it can.
+// pauseInTime is pauseAll. If there is a limit on its time, it saves the families of small sandboxes first, and so as many
+// as it can. A family stays together, as a trainer can use only whole groups.
 func (h *Host) pauseInTime(ctx context.Context, req *api.HostBatch, how pause) []*api.Outcome {
 	if req.Deadline == nil {
 		return h.pauseAll(ctx, req.Ids, how)
 	}
 	defer h.attend(req.Ids)()
-	classes := map[int][]string{} // each has sandboxes about four times as large as the last
+	families, bytes := map[string][]string{}, map[string]uint64{}
 	for _, id := range req.Ids {
-		var size uint64
+		family := ledger.Family(id)
+		families[family] = append(families[family], id)
 		if in := h.running(id); in != nil {
-			size = in.CaptureBytes() + in.WakeBytes()
+			bytes[family] += in.CaptureBytes() + in.WakeBytes()
 		}
-		class := (bits.Len64(size/smallPause) + 1) / 2
-		classes[class] = append(classes[class], id)
+	}
+	classes := map[int][]string{} // each has sandboxes about four times as large as the last
+	for family, ids := range families {
+		class := (bits.Len64(bytes[family]/uint64(len(ids))/smallPause) + 1) / 2
+		classes[class] = append(classes[class], ids...)
 	}
 	outcomes := make([][]*api.Outcome, len(classes))
 	deadline := time.Now().Add(req.Deadline.AsDuration())

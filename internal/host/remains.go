@@ -14,6 +14,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/cpuclass"
+	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/panics"
@@ -127,7 +128,7 @@ func (h *Host) inherit() {
 func (h *Host) succeed(ctx context.Context, bequests []bequest) (worthSaving []bequest, err error) {
 	last := ledger.IncarnationID(h.given.Lineage.Succeed(string(h.self.ID)))
 	if last == "" {
-		return nil, nil
+		return nil, retirePredecessor(ctx, h.ledger, h.term.predecessor)
 	}
 	ids := make([]string, len(bequests))
 	for i, b := range bequests {
@@ -162,6 +163,27 @@ func (h *Host) succeed(ctx context.Context, bequests []bequest) (worthSaving []b
 	}
 	h.ledger.CommitEach(ctx, again) // salvage passes over those that have failed
 	return worthSaving, nil
+}
+
+// retirePredecessor spares the callers of a host that was killed, or whose machine has restarted, the rest of its lease.
+func retirePredecessor(ctx context.Context, records *ledger.Ledger, id ledger.IncarnationID) error {
+	if id == "" {
+		return nil
+	}
+	before, err := records.GetMember(ctx, id)
+	if err != nil || before.State == ledger.Fenced {
+		return err
+	}
+	if !sleep(ctx, warden.Grace) {
+		return ctx.Err()
+	}
+	switch after, err := records.GetMember(ctx, id); {
+	case err != nil:
+		return err
+	case after.Beat > before.Beat:
+		return errors.New("it is still renewing, so this machine is a copy of its machine")
+	}
+	return records.Retire(ctx, id)
 }
 
 func (h *Host) salvageAll(bequests []bequest) {
@@ -239,7 +261,7 @@ func (h *Host) storeSalvage(ctx context.Context, b bequest, capture *sandbox.Cap
 	defer up.Close()
 	saved, err := up.Add(ctx, capture.Root, record.Root)
 	if err == nil {
-		err = up.Flush(ctx)
+		err = up.Flush(ctx, &saved)
 	}
 	if err != nil {
 		return err

@@ -80,7 +80,10 @@ func (h *Host) recheckStore() {
 	if err != nil || before.Stored == 0 {
 		return
 	}
-	if _, err := h.config.Store.Get(ctx, before.LatestName(), 0, 1); !errors.Is(err, blob.ErrNotFound) {
+	if !slices.ContainsFunc(before.NewestNames(), func(name string) bool {
+		_, err := h.config.Store.Get(ctx, name, 0, 1)
+		return errors.Is(err, blob.ErrNotFound)
+	}) {
 		return
 	}
 	if _, err := h.ledger.CheckMarks(ctx, h.config.Store); errors.Is(err, ledger.ErrWrongStore) {

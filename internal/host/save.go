@@ -193,7 +193,7 @@ func (h *Host) verifyLoan(ctx context.Context, captured, saved snapshot.Root, up
 // publishLocked uploads what is new in a capture, beside its trial. After both it commits that as snap and as b's saved state.
 func (h *Host) publishLocked(ctx context.Context, b *box, capture *sandbox.Capture, snap *ledger.Snapshot, lenders []ledger.Record, timing *api.Timing) error {
 	began, root := time.Now(), capture.Root
-	up, err := h.saves.Begin(ctx, save.Options{Hurry: true})
+	up, err := h.saves.Begin(ctx, save.Options{Hurry: true, Movable: true})
 	if err != nil {
 		return err
 	}

@@ -110,7 +110,7 @@ func (h *Host) saveUnaskedLocked(ctx context.Context, callOff func(), b *box, un
 	if err := cmp.Or(h.mayUseRecords(ctx), h.snapshotRefusal()); err != nil {
 		return err
 	}
-	up, err := h.saves.Begin(ctx, save.Options{})
+	up, err := h.saves.Begin(ctx, save.Options{Movable: true})
 	if err != nil {
 		return err
 	}

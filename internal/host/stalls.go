@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 // reportStalls tells running commands of the time that they lose to the fence,
@@ -11,7 +12,7 @@ import (
 func (h *Host) reportStalls() {
 	stalls := h.runtime.Stalls()
 	var reopened func() // nil while the fence is open
-	for lastOpen := time.Now(); sleep(h.life, stall.Interval); {
+	for lastOpen := time.Now(); tick.Sleep(h.life, 0); {
 		stalls.Beat()
 		if h.cutOff() && reopened == nil {
 			h.runtime.NoteCutOff(lastOpen)

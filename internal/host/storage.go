@@ -10,6 +10,7 @@ import (
 	"github.com/forkyard/forkyard/internal/host/governor"
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 const (
@@ -27,13 +28,19 @@ func (h *Host) guardStorage() {
 	var askedAt, askedAsOf time.Time
 	var state policy.Store
 	var answer chan bool // nil unless a reservation is under way
-	for sleep(h.life, h.storageCheck()) {
+	for tick.Sleep(h.life, h.storageCheck()) {
 		now := time.Now()
 		load, written := h.governor.Load(), h.written.Load()
 		// Parked memory and captured files are in scratch. Nothing is taken off for compression.
 		unsaved := load.MemoryUsed + h.scratch.Bytes()
+		exact := h.livesOnItsGrant()
 		for _, in := range h.instances() {
-			unsaved += in.DiskBytes() + in.OffloadedBytes()
+			unsaved += in.OffloadedBytes()
+			if exact || in.Sandbox == nil { // a paper one has no disks
+				unsaved += in.DiskBytes()
+			} else {
+				unsaved += in.Disks.RecentBytes()
+			}
 		}
 		want := (unsaved/storageStep + 2) * storageStep
 		mayFitNow := want+written < asked && h.storageShort.Load()
@@ -114,7 +121,7 @@ func (h *Host) awaitReserved(ctx context.Context) error {
 }
 
 func (h *Host) reserveStorage(unsaved, written uint64) bool {
-	ctx, cancel := context.WithTimeout(h.life, h.self.Term)
+	ctx, cancel := context.WithTimeout(h.life, ledger.ShortTerm)
 	defer cancel()
 	err := h.ledger.Reserve(ctx, h.self, unsaved, written)
 	if errors.Is(err, ledger.ErrFull) {

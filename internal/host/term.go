@@ -2,20 +2,23 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/host/warden"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 const (
-	// extendAfter is how much of its term a host lets pass before it turns to the store. By then a renewal is half a second late.
+	// extendAfter is how long after its last renewal a host turns to the store. By then the next is half a second late.
 	extendAfter = 3 * ledger.RenewInterval / 2
-	// keepEvery is how often it looks after its enrolment. A revocation may arrive after the suspicion has ended.
+	// keepEvery is how often it looks after its enrolment.
 	keepEvery = 20 * time.Second
 )
 
@@ -24,25 +27,72 @@ type term struct {
 	enrolment *ledger.Enrolment
 	// alone is closed once no host from before a restore of etcd can act.
 	alone chan struct{}
+	// predecessor is the last incarnation of an earlier warden, if that is known to have ended.
+	predecessor ledger.IncarnationID
 
 	mu sync.Mutex
 	// renewed is when the last renewal that etcd granted was sent.
 	renewed warden.Instant
-	// heard is when etcd or the store last granted one.
+	// granted is when the last renewal or extension that has succeeded was sent.
+	granted warden.Instant
+	// heard is when etcd or the store last answered.
 	heard warden.Instant
+	// wasLate is when the last renewal that was late succeeded.
+	wasLate warden.Instant
+}
+
+// lease is the term that a host may ask for now.
+func (c *Config) lease() time.Duration {
+	if c.Ledger.Level() < level.Four {
+		return ledger.ShortTerm
+	}
+	return max(c.Lease, ledger.ShortTerm)
+}
+
+// note takes an answer. sent is zero if that has granted nothing.
+func (t *term) note(sent warden.Instant) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.granted, t.heard = max(t.granted, sent), warden.Now()
+}
+
+// wantsExtension lets a sixth of a long lease pass between extensions, which spares the store.
+func (t *term) wantsExtension() bool {
+	lease := t.enrolment.Term()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Duration(warden.Now()-t.granted) >= (lease-ledger.ShortTerm)/6
+}
+
+// wantsListing reports whether the folder may have changed since listed. Proofs and revocations come only of a late renewal, but a
+// revocation may be any time on its way. So listings, which cost a store far more than a read, grow rarer after each.
+func (t *term) wantsListing(listed, now warden.Instant) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Duration(now-listed) >= min(time.Duration(listed-t.wasLate), 30*keepEvery)
 }
 
 // beginTerm is for a host that sent its registration at sent.
 func (h *Host) beginTerm(sent warden.Instant, era uint64) error {
 	h.term.enrolment, h.term.alone = h.ledger.NewEnrolment(h.writer(), h.self.ID, era), make(chan struct{})
+	h.term.enrolment.Lengthen(h.self.Term)
+	if h.config.Lease > ledger.ShortTerm {
+		if err := warden.NoteIncarnation(h.config.Dir, h.config.Address, string(h.self.ID)); err != nil {
+			slog.Warn("if this host is killed, its lease will have to be waited out", "error", err)
+		}
+	}
 	return h.noteRenewal(sent)
 }
 
 func (h *Host) noteRenewal(sent warden.Instant) error {
+	h.term.note(sent)
 	h.term.mu.Lock()
-	h.term.renewed, h.term.heard = max(h.term.renewed, sent), warden.Now()
+	if now := warden.Now(); time.Duration(now-h.term.renewed) >= extendAfter {
+		h.term.wasLate = now
+	}
+	h.term.renewed = max(h.term.renewed, sent)
 	h.term.mu.Unlock()
-	return h.given.Fence.Extend(sent, h.self.Term)
+	return h.given.Fence.Extend(sent, h.term.enrolment.Term())
 }
 
 func (h *Host) sinceRenewal() time.Duration {
@@ -58,10 +108,10 @@ func (h *Host) cutOff() bool {
 	return time.Duration(warden.Now()-h.term.heard) > extendAfter+ledger.RenewInterval
 }
 
-// withoutEtcd reports whether only the store can be keeping the fence open.
-func (h *Host) withoutEtcd() bool { return h.sinceRenewal() >= h.self.Term }
+// withoutEtcd reports whether only the store or a long lease can be keeping the fence open.
+func (h *Host) withoutEtcd() bool { return h.sinceRenewal() >= ledger.ShortTerm }
 
-// mayUseRecords is mayAnswer for work that rests on etcd's records, and so needs a term that etcd has granted.
+// mayUseRecords is mayAnswer for work that rests on etcd's records, and so needs a recent renewal.
 // An etcd that answers after an outage may be a restored one, which only a renewal shows.
 func (h *Host) mayUseRecords(ctx context.Context) error {
 	for began := time.Now(); h.withoutEtcd(); {
@@ -74,22 +124,46 @@ func (h *Host) mayUseRecords(ctx context.Context) error {
 
 // keepEnrolled also clears what a suspicion has left in the store, as soon as etcd answers again.
 func (h *Host) keepEnrolled() {
-	var kept time.Time
+	var (
+		due      time.Time
+		listed   warden.Instant // zero unless the last try has succeeded
+		failed   bool
+		recorded = h.self.Term
+	)
 	for wasAway := false; sleep(h.life, ledger.RenewInterval/4); {
 		away := h.withoutEtcd()
 		if wasAway && !away {
-			kept = time.Time{}
+			due, listed = time.Time{}, 0
 		}
-		if wasAway = away; time.Since(kept) < keepEvery || h.storeUnchecked.Load() {
+		wasAway = away
+		lengthens := recorded < h.config.lease() && !away // the level has been raised
+		if time.Now().Before(due) && (!lengthens || failed) || h.storeUnchecked.Load() {
 			continue
 		}
+		began := time.Now()
 		ctx, cancel := context.WithTimeout(h.life, keepEvery)
-		err := h.term.enrolment.Keep(ctx, func(ctx context.Context) error { return h.ledger.Renew(ctx, h.self, h.reportedLoad()) })
-		if cancel(); err == nil {
-			kept = time.Now()
-		} else {
-			sleep(h.life, ledger.RenewInterval/2)
+		var err error
+		if lease := h.config.lease(); lengthens {
+			var rev int64
+			if rev, err = h.term.enrolment.RecordLease(ctx, h.self, lease); err == nil {
+				err = h.witness(ctx, rev)
+			}
+			if err == nil {
+				h.term.enrolment.Lengthen(lease)
+				recorded, listed = lease, 0
+			}
 		}
+		if now := warden.Now(); listed == 0 || h.term.wantsListing(listed, now) || h.term.enrolment.Reach(ctx) != nil {
+			listed = now
+			err = errors.Join(err, h.term.enrolment.Keep(ctx, func(ctx context.Context) error { return h.ledger.Renew(ctx, h.self, h.reportedLoad()) }))
+		}
+		cancel()
+		wait := keepEvery
+		if failed = err != nil; failed { // a store that is slow to fail is overloaded
+			wait = min(max(2*time.Since(began), ledger.RenewInterval/2), keepEvery/2)
+			wait, listed = wait/2+rand.N(wait), 0
+		}
+		due = time.Now().Add(wait)
 	}
 }
 
@@ -111,18 +185,22 @@ func (h *Host) extendTerm() {
 }
 
 func (h *Host) extendOnce() {
-	ctx, cancel := context.WithTimeout(h.life, h.self.Term)
+	ctx, cancel := context.WithTimeout(h.life, ledger.ShortTerm)
 	defer cancel()
-	sent := warden.Now()
+	if !h.term.wantsExtension() {
+		if h.term.enrolment.Reach(ctx) == nil { // for cutOff
+			h.term.note(0)
+		}
+		return
+	}
+	sent, term := warden.Now(), h.term.enrolment.Term()
 	if err := h.term.enrolment.Extend(ctx); err != nil {
 		slog.Warn("cannot extend the term through the store", "error", err)
 	} else if h.sinceRenewal() < ledger.LongestExtension { // the machine may have slept
-		if err := h.given.Fence.Extend(sent, min(h.self.Term, ledger.DefaultTerm)); err != nil {
+		if err := h.given.Fence.Extend(sent, term); err != nil {
 			h.die(fmt.Errorf("fence: %w", err))
 		}
-		h.term.mu.Lock()
-		defer h.term.mu.Unlock()
-		h.term.heard = warden.Now()
+		h.term.note(sent)
 	}
 }
 

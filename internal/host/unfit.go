@@ -9,6 +9,7 @@ import (
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/sandbox/health"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 // A host whose disk fails, or that alone is cut from the store, looks idle, and would get all new work. So it refuses
@@ -26,7 +27,7 @@ func (h *Host) awaitDisk(ctx context.Context) bool {
 }
 
 func (h *Host) watchDisk() {
-	for sleep(h.life, health.DiskProbeInterval) {
+	for tick.Sleep(h.life, health.DiskProbeInterval) {
 		h.disk.Probe()
 	}
 }

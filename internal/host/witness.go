@@ -11,6 +11,8 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/wire/phase"
 )
 
@@ -24,15 +26,21 @@ const savePatience = time.Second
 // quickWitness is the longest that a restored sandbox waits for its witness. It is far under stall.Tolerated.
 const quickWitness = 200 * time.Millisecond
 
-// witnesses has one on its way at a time, for all who wait.
+// witnesses has one round on its way at a time, for all who wait.
 type witnesses struct {
 	// covered is the revision up to which the store has one, and saved that of the latest save.
 	covered, saved atomic.Int64
+	// published is covered, for the witnesses that renewals publish. A resume's may cover a save that had yet to be noted.
+	published atomic.Int64
+	// abandoned is the latest whose caller has stopped waiting, and finishing says that a goroutine waits in its place.
+	abandoned atomic.Int64
+	finishing atomic.Bool
 	// took is how long the last one took, in nanoseconds.
-	took  atomic.Int64
-	round singleflight.Group
-	kept  keptWitnesses
-	own   ownWitness
+	took    atomic.Int64
+	round   singleflight.Group
+	renames blob.Renames
+	kept    keptWitnesses
+	own     ownWitness
 	// storeInUse says that none may be put, as the last claim on the store has failed.
 	storeInUse atomic.Bool
 }
@@ -40,20 +48,31 @@ type witnesses struct {
 // witness returns once a restore of etcd to before rev would be noticed. If ctx ends first, the work goes on.
 func (h *Host) witness(ctx context.Context, rev int64) error {
 	defer phase.Enter(ctx, phase.Etcd)()
-	for h.witnesses.covered.Load() < rev {
+	for !h.witnesses.covers(rev) {
 		select {
 		case round := <-h.witnesses.round.DoChan("", func() (any, error) { return nil, h.storeWitness(rev) }):
 			if round.Err != nil {
 				return api.Errorf(api.Unavailable, "host %s cannot record its work in the store: %v", h.config.Name, round.Err)
 			}
 		case <-ctx.Done():
-			if h.life.Err() == nil {
-				go func() { _ = h.witness(h.life, rev) }() // nobody waits for it
+			w := &h.witnesses
+			raise(&w.abandoned, rev)
+			if h.life.Err() == nil && w.finishing.CompareAndSwap(false, true) {
+				go func() {
+					defer w.finishing.Store(false)
+					_ = h.witness(h.life, w.abandoned.Load()) // nobody waits for it, and witnessSaves takes any that come meanwhile
+				}()
 			}
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// covers reports whether nothing is left to do for the commits up to rev.
+func (w *witnesses) covers(rev int64) bool {
+	saved := w.saved.Load()
+	return w.covered.Load() >= rev && (saved > rev || w.published.Load() >= saved)
 }
 
 // noteSave is told of the records of each save or import that has landed.
@@ -66,16 +85,20 @@ func (w *witnesses) noteSave(records []ledger.Record) {
 		case *ledger.Image:
 			rev = r.Rev
 		}
-		for was := w.saved.Load(); was < rev && !w.saved.CompareAndSwap(was, rev); {
-			was = w.saved.Load()
-		}
+		raise(&w.saved, rev)
+	}
+}
+
+func raise(highest *atomic.Int64, rev int64) {
+	for was := highest.Load(); was < rev && !highest.CompareAndSwap(was, rev); {
+		was = highest.Load()
 	}
 }
 
 // witnessSaves covers those whose call goes on, as a long pause does, or has given up.
 func (h *Host) witnessSaves() {
 	for sleep(h.life, savePatience) {
-		_ = h.witness(h.life, h.witnesses.saved.Load()) // the next round tries again
+		_ = h.witness(h.life, max(h.witnesses.saved.Load(), h.witnesses.abandoned.Load())) // the next round tries again
 	}
 }
 
@@ -130,33 +153,74 @@ func (h *Host) witnessClaim(ctx, life context.Context, record *ledger.Sandbox) e
 
 func (h *Host) storeWitness(since int64) error {
 	w, began := &h.witnesses, time.Now()
-	if w.covered.Load() >= since {
-		return nil // or it would put the last one again, and then delete it
+	if w.covers(since) {
+		return nil // or it would put the last one again
 	}
 	if err := h.checkStore(h.life, h.life); err != nil {
 		return err
 	}
-	next, rev, err := h.ledger.WitnessSince(h.life, h.self, since)
+	stored, err := w.race(h.life, func(again bool) (ledger.Witness, int64, error) {
+		if again {
+			return h.ledger.RaiseWitness(h.life, h.self)
+		}
+		return h.ledger.WitnessSince(h.life, h.self, since)
+	}, func(ctx context.Context, next ledger.Witness, followsSave bool) error {
+		w.kept.add(next, followsSave && h.ledger.Level() >= level.Four)
+		if followsSave {
+			return h.ledger.StoreSavedWitness(ctx, h.writer(), next)
+		}
+		return h.writer().Put(ctx, next.Name(), nil)
+	})
 	if errors.Is(err, ledger.ErrDead) {
 		h.die(err)
 	}
 	if err != nil {
 		return err
 	}
-	followsSave := w.saved.Load() > w.covered.Load()
-	if followsSave {
-		err = h.ledger.StoreSavedWitness(h.life, h.writer(), next)
-	} else {
-		err = h.writer().Put(h.life, next.Name(), nil)
-	}
-	if err != nil {
-		return err
-	}
-	if needless := w.kept.add(next, followsSave); needless != "" {
-		go func() { _ = h.config.Store.Delete(h.life, needless) }() // or else a janitor does
-	}
-	w.own.latest.Store(new(next.Name()))
+	w.kept.noteStored(stored.witness)
+	w.own.latest.Store(new(stored.witness.Name()))
 	w.took.Store(int64(time.Since(began)))
-	w.covered.Store(rev)
+	if stored.followsSave {
+		w.published.Store(stored.rev)
+	}
+	w.covered.Store(stored.rev)
 	return nil
+}
+
+// A witnessTry is one write of a witness that covers the commits up to rev.
+type witnessTry struct {
+	witness     ledger.Witness
+	rev         int64
+	followsSave bool
+	err         error
+}
+
+// race raises another witness whenever the last is late, as only a new name lies on other disks. Any of them will do.
+func (w *witnesses) race(ctx context.Context, next func(again bool) (ledger.Witness, int64, error),
+	put func(_ context.Context, _ ledger.Witness, followsSave bool) error,
+) (witnessTry, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan witnessTry)
+	var try func(again bool)
+	try = func(again bool) {
+		var t witnessTry
+		if t.witness, t.rev, t.err = next(again); t.err == nil {
+			t.followsSave = w.saved.Load() > w.published.Load()
+			t.err = w.renames.Watch(ctx, 0, func() { go try(true) }, func(ctx context.Context) error { return put(ctx, t.witness, t.followsSave) })
+		} else if again && !errors.Is(t.err, ledger.ErrDead) { // the earlier ones go on
+			return
+		}
+		select {
+		case ended <- t:
+		case <-ctx.Done():
+		}
+	}
+	go try(false)
+	select {
+	case t := <-ended:
+		return t, t.err
+	case <-ctx.Done():
+		return witnessTry{}, ctx.Err()
+	}
 }

@@ -2,9 +2,11 @@ package host
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/ledger/kv/kvtest"
@@ -79,7 +81,9 @@ func witnessing(t *testing.T, do func(t *testing.T, h *Host, store *stuckStore, 
 			_, rev, err := records.RaiseWitness(ctx, h.self) // as a claim does
 			check(err)
 			do(t, h, store, rev)
-			synctest.Wait()
+			for range 2 {
+				h.witnesses.kept.sweep(ctx, records.PublishedWitness(), store)
+			}
 			names, err := blob.Names(ctx, dir, ledger.StoreMarkPrefix)
 			check(err)
 			if len(names) != 1 || !backup.Behind(names) || names[0] != *h.witnesses.own.latest.Load() {
@@ -100,6 +104,30 @@ func TestANeedlessRoundKeepsTheWitness(t *testing.T) {
 			if err := h.storeWitness(rev); err != nil {
 				t.Fatal(err)
 			}
+		}
+	})
+}
+
+// SLOW-1.
+func TestALateWitnessIsPutUnderAnotherName(t *testing.T) {
+	witnessing(t, func(t *testing.T, h *Host, store *stuckStore, rev int64) {
+		store.stuck.Store(3)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if err := h.witness(ctx, rev); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// OU-16. A resume's witness is stored between a save's commit and the moment at which its host notes that.
+func TestASaveThatAResumesWitnessCoversIsStillPublished(t *testing.T) {
+	witnessing(t, func(t *testing.T, h *Host, _ *stuckStore, rev int64) {
+		before, ctx := h.ledger.PublishedWitness(), t.Context()
+		resumed := h.witness(ctx, rev)
+		h.witnesses.noteSave([]ledger.Record{&ledger.Image{Rev: rev}})
+		if err := errors.Join(resumed, h.witness(ctx, rev), h.ledger.Renew(ctx, h.self, nil)); err != nil || !before.Before(h.ledger.PublishedWitness()) {
+			t.Fatalf("%v is still the published one: %v", before, err)
 		}
 	})
 }

@@ -38,6 +38,7 @@ func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
 
 // collect deletes the packs that no root reaches, adds them to res, and returns the others.
 func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left listing, err error) {
+	j.giveWay(ctx, time.Now())
 	if left, err = j.measure(ctx); err != nil {
 		return nil, err
 	}
@@ -128,7 +129,7 @@ func (j *Janitor) stopWithoutEtcd(ctx context.Context, stop func(error)) {
 			return
 		case <-time.After(recheckInterval):
 		}
-		asking, cancel := context.WithTimeout(ctx, ledger.DefaultTerm)
+		asking, cancel := context.WithTimeout(ctx, ledger.ShortTerm)
 		_, err := j.ledger.GetStoreMark(asking)
 		if cancel(); err != nil {
 			stop(api.Errorf(api.Unavailable, "the collection was ended, as etcd does not answer: %v", err))

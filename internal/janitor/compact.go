@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/forkyard/forkyard/api"
@@ -26,10 +25,6 @@ const (
 	maxCompactions, maxCrampedCompactions = 3, 32
 	// swapRounds bounds how often a swap is tried with other holders.
 	swapRounds = 8
-	// watchedPaused is how many paused sandboxes stand for all.
-	watchedPaused = 32
-	// leastPreemption is how many sandboxes, lately paused, make a preemption.
-	leastPreemption = 2000
 )
 
 // compactInBackground leaves young packs alone. Most die soon anyway, and hosts
@@ -62,6 +57,7 @@ type compaction struct {
 	stale   map[ledger.Record]bool
 	written uint64
 	swapped int
+	began   time.Time
 }
 
 // A scope narrows a compaction. The zero one does not.
@@ -84,7 +80,7 @@ func (j *Janitor) compact(ctx context.Context, packs listing, within scope, mine
 	if err != nil {
 		return 0, err
 	}
-	c := &compaction{Janitor: j, self: j.self.Load(), reader: reader, stale: map[ledger.Record]bool{}}
+	c := &compaction{Janitor: j, self: j.self.Load(), reader: reader, stale: map[ledger.Record]bool{}, began: time.Now()}
 	if c.self == nil {
 		return 0, api.Errorf(api.Unavailable, "the janitor is starting")
 	}
@@ -116,57 +112,9 @@ func (j *Janitor) compact(ctx context.Context, packs listing, within scope, mine
 	return c.written, err
 }
 
-// settled leaves out a preemption that is still under way or has just ended, and pins its packs.
-func settled(records []ledger.Record, roots *ledger.Roots) []ledger.Record {
-	fresh := func(r ledger.Record) bool {
-		s, ok := r.(*ledger.Sandbox)
-		return ok && time.Since(s.Saved.GetAt().AsTime()) < compactInterval
-	}
-	rest := slices.DeleteFunc(slices.Clone(records), fresh)
-	if len(records)-len(rest) < leastPreemption {
-		return records
-	}
-	for _, r := range records {
-		if fresh(r) {
-			pin(r, roots)
-		}
-	}
-	return rest
-}
-
 func pin(r ledger.Record, roots *ledger.Roots) {
 	for _, id := range ledger.RootOf(r).Packs {
 		roots.Packs[id] = true
-	}
-}
-
-var errOvertaken = errors.New("the paused sandboxes have moved on")
-
-// samplePaused picks paused sandboxes evenly, if they are most of the work.
-func samplePaused(records []ledger.Record) (ids []string) {
-	paused := records[sort.Search(len(records), func(i int) bool { return kind(records[i]) == kind(&ledger.Sandbox{}) }):]
-	if len(paused) < max(watchedPaused, len(records)/2) {
-		return nil
-	}
-	for i := range watchedPaused {
-		ids = append(ids, paused[i*len(paused)/watchedPaused].(*ledger.Sandbox).ID)
-	}
-	return ids
-}
-
-// watchPaused stops a compaction once a preemption is ending. Its swaps would
-// all be refused, and the resumes need the store.
-func (j *Janitor) watchPaused(ctx context.Context, ids []string, stop context.CancelCauseFunc) {
-	for len(ids) > 0 {
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
-			return
-		}
-		now, err := j.ledger.GetSandboxes(ctx, ids)
-		if still := slices.DeleteFunc(now, func(s *ledger.Sandbox) bool { return s == nil || !s.Paused() }); err == nil && len(still) < len(ids)*3/4 {
-			stop(errOvertaken)
-		}
 	}
 }
 
@@ -213,7 +161,7 @@ func (c *compaction) step(ctx context.Context, w window) error {
 	if !w.promising(records) {
 		return nil
 	}
-	s, err := c.takeSurvey(blob.Optional(ctx), c.reader, records, within)
+	s, err := c.takeSurvey(blob.Optional(ctx), c.reader, records, within, func() { c.giveWay(ctx, c.began) })
 	if err != nil {
 		return err
 	}
@@ -310,7 +258,10 @@ type uploads struct{ *pack.Uploader }
 // whose packs they may come to share.
 func (c *compaction) rewrite(ctx context.Context, rewriter *snapshot.Rewriter, uploader *pack.Uploader, upload pack.UploadID, group, lenders []ledger.Record) error {
 	roots, errs := make([]snapshot.Root, len(group)), make([]error, len(group))
-	err := c.byKind(ctx, group, func(i int) { roots[i], errs[i] = rewriter.Rewrite(ctx, *ledger.RootOf(group[i])) })
+	err := c.byKind(ctx, group, func(i int) {
+		c.giveWay(ctx, c.began)
+		roots[i], errs[i] = rewriter.Rewrite(ctx, *ledger.RootOf(group[i]))
+	})
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/ledger"
@@ -19,7 +20,7 @@ const (
 	// long as the outage was.
 	maxGrace = 30 * time.Second
 	// rejoinTime ends that wait for the last few, once the others are back. It covers a connection that has to be found dead
-	// and made again, and leaves time for the fence within 20 s.
+	// and made again, and leaves time for the fence within the 20 s of a short lease's failover.
 	rejoinTime = 9 * time.Second
 	// A host that is silent is one of the last few if no more than one in fewOf is. More may be a rack that is still on its way.
 	fewOf = 100
@@ -44,7 +45,8 @@ type failover struct {
 	// renews says that its janitor is a member too, so that somebody always renews.
 	renews bool
 	// looked is when etcd last answered, heard when a host last renewed, and written when anybody did.
-	looked, heard, written time.Time
+	looked, heard time.Time
+	written       atomic.Pointer[time.Time]
 	// patience is how long a host may be left behind, whatever outage there has been.
 	patience time.Duration
 	// lateFrom and lateUntil span the latest run of late renewals.
@@ -53,6 +55,7 @@ type failover struct {
 
 type watched struct {
 	beat   int64
+	seen   firstRead
 	silent time.Duration
 	// excused is how much of that silence fell in an overload.
 	excused time.Duration
@@ -68,10 +71,15 @@ type watched struct {
 }
 
 func newFailover(l *ledger.Ledger, members *ledger.Members, revoke revoker) *failover {
-	return &failover{ledger: l, members: members, revoke: revoke}
+	f := &failover{ledger: l, members: members, revoke: revoke}
+	f.written.Store(new(time.Time))
+	return f
 }
 
-// step acts on what is due. Every moment counts against the 20 s of a failover, so
+// sinceWritten returns how long ago a look last found a renewal. Unlike the other methods, it may be called beside step.
+func (f *failover) sinceWritten() time.Duration { return time.Since(*f.written.Load()) }
+
+// step acts on what is due. Every moment counts against a failover, so
 // it does not leave to the next step a wait that it can begin or end itself.
 func (f *failover) step(ctx context.Context) error {
 	again, err := f.look(ctx)
@@ -101,28 +109,28 @@ func (f *failover) look(ctx context.Context) (again time.Duration, err error) {
 
 	heard := map[string]bool{}
 	for _, s := range list {
-		heard[s.Name] = heard[s.Name] || s.State == ledger.Live && f.watched[s.ID].silent < s.Term/2
+		heard[s.Name] = heard[s.Name] || s.State == ledger.Live && f.watched[s.ID].silent < min(s.Term, ledger.ShortTerm)/2
 	}
 	again = failoverInterval
 	var silent, waitedOut []ledger.Status
 	for _, s := range list {
 		w := f.watched[s.ID]
 		// A member that is back under a new incarnation has no use for the old one.
-		spared := (now.Before(w.spared) && w.behind < f.patience || hushed && s.Role == ledger.Host || w.silent-w.excused < s.Term+ledger.RenewInterval) &&
+		spared := (now.Before(w.spared) && w.behind < f.patience || hushed && s.Role == ledger.Host || w.silent-w.excused < s.SuspectAfter()) &&
 			!heard[s.Name] && w.silent < maxHush
 		switch {
 		case s.State == ledger.Dead:
-			if left := w.last.left(s, now); left > 0 {
+			if left := w.last.left(s, w.seen, now); left > 0 {
 				again = min(again, left)
 				continue
 			}
 			waitedOut = append(waitedOut, s)
 			slog.Info("janitor: fencing", "role", s.Role, "name", s.Name, "incarnation", s.ID)
-		case s.State == ledger.Live && w.silent >= s.Term+ledger.RenewInterval && !spared:
+		case s.State == ledger.Live && w.silent >= s.SuspectAfter() && !spared:
 			silent, again = append(silent, s), 0
 		}
 	}
-	f.revokeAll(ctx)
+	f.revokeAll(ctx, list)
 	return again, errors.Join(f.ledger.Suspect(ctx, silent...), f.ledger.Fence(ctx, waitedOut...))
 }
 
@@ -133,9 +141,9 @@ func (f *failover) standsStill(list []ledger.Status, now time.Time) bool {
 		w := f.watched[s.ID]
 		return w == nil || s.State == ledger.Live && s.Beat != w.beat
 	}) {
-		f.written = now
+		f.written.Store(&now)
 	}
-	return f.renews && now.Sub(f.written) >= lateAfter
+	return f.renews && now.Sub(*f.written.Load()) >= lateAfter
 }
 
 // observe brings the watched members up to date, and reports whether all hosts
@@ -159,6 +167,7 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 			w = new(watched)
 		}
 		watching[s.ID] = w
+		w.seen.note(s.Beat, now, gap)
 		if s.State == ledger.Live || s.Beat != w.lastBeat { // it may have renewed, and its wait begins again
 			w.last = nil
 		}
@@ -200,7 +209,7 @@ func (f *failover) observe(list []ledger.Status, now time.Time) (hushed bool) {
 	if silentHosts <= max(1, hosts/fewOf) {
 		f.patience = rejoinTime
 	}
-	working := 2*silentHosts <= hosts && lateAgain < lateMembers && gap <= ledger.DefaultTerm+ledger.RenewInterval
+	working := 2*silentHosts <= hosts && lateAgain < lateMembers && gap <= ledger.ShortTerm+ledger.RenewInterval
 	// A renewal that is first seen now may be from before the outage, so these are spared too.
 	for _, w := range watching {
 		if until := now.Add(min(outage, maxGrace)); until.After(w.spared) {

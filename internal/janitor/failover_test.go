@@ -92,7 +92,7 @@ func TestDeadHostIsFencedInTime(t *testing.T) {
 		marked := f.until(0, ledger.Dead)
 		waited := f.until(0, ledger.Fenced)
 		t.Logf("marked after %v, fenced %v later", marked, waited)
-		if waited <= ledger.DefaultTerm || marked+waited > 17*time.Second || f.state(1) != ledger.Live {
+		if waited <= ledger.ShortTerm || marked+waited > 17*time.Second || f.state(1) != ledger.Live {
 			t.Fail()
 		}
 		if must(f.truth.Count(t.Context())).Uploads != 0 {

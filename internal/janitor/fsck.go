@@ -235,7 +235,7 @@ func (j *Janitor) checkView(ctx context.Context, v view, quick bool, found func(
 		}
 		return !listed
 	})
-	s, err := j.takeSurvey(ctx, reader, records, func(pack.ID) bool { return true })
+	s, err := j.takeSurvey(ctx, reader, records, func(pack.ID) bool { return true }, nil)
 	if err != nil {
 		return err
 	}

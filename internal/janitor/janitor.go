@@ -161,12 +161,13 @@ func (j *Janitor) Run(parent context.Context) error {
 	atOnceIfFirst("the bucket's old versions", purgeInterval, restFactor, j.purgeVersions)
 	failover, tick := newFailover(j.ledger, j.members, j.revoke), j.tick()
 	failover.renews = true
-	every("failover", failoverInterval, 0, func(ctx context.Context) error {
-		err := failover.step(ctx)
-		if time.Since(failover.written) < lateAfter { // an etcd that takes no writes renews no life
-			err = errors.Join(err, tick(ctx))
+	every("failover", failoverInterval, 0, failover.step)
+	// This has a loop of its own because each further read between two looks of a slow etcd delays a failover several times over.
+	every("counting time", failoverInterval, 0, func(ctx context.Context) error {
+		if failover.sinceWritten() >= lateAfter { // an etcd that takes no writes renews no life
+			return nil
 		}
-		return err
+		return tick(ctx)
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
 	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
@@ -300,7 +301,7 @@ func (j *Janitor) Measure(ctx context.Context, req *api.MeasureRequest) (*api.Me
 // Healthy fails while the janitor cannot reach etcd or the store, or has another problem. It never waits.
 func (j *Janitor) Healthy() error {
 	switch {
-	case j.ledger.Silence() > ledger.DefaultTerm:
+	case j.ledger.Silence() > ledger.ShortTerm:
 		return errors.New("the janitor cannot reach etcd")
 	case j.ledger.CheckQuota() != nil:
 		return j.ledger.CheckQuota()

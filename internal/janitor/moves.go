@@ -131,7 +131,7 @@ func (j *Janitor) soundRoots(ctx context.Context, manifests []pack.Ref, isBroken
 		return nil, err
 	}
 	candidates = slices.DeleteFunc(candidates, func(r ledger.Record) bool { return ledger.RootOf(r).IsZero() || isBroken(*ledger.RootOf(r)) })
-	s, err := j.takeSurvey(ctx, reader, candidates, func(pack.ID) bool { return false })
+	s, err := j.takeSurvey(ctx, reader, candidates, func(pack.ID) bool { return false }, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,22 @@ import (
 type lastTerm struct {
 	// began is no earlier than the term did. It is nil while the member can still extend it.
 	began atomic.Pointer[time.Time]
-	tries int
+	// unextended says that the store has no extension for it, so that it began with the renewal that wrote that beat.
+	unextended atomic.Bool
+	tries      int
+}
+
+// A firstRead is when a member's beat was first read, in an unbroken run of looks. Its renewal was sent before that.
+type firstRead struct {
+	beat int64
+	at   time.Time
+}
+
+// note takes a look that has come gap after the last. A long gap may hide a restore, and later renewals that etcd has forgotten.
+func (s *firstRead) note(beat int64, now time.Time, gap time.Duration) {
+	if beat != s.beat || gap >= ledger.ShortTerm || s.at.IsZero() {
+		*s = firstRead{beat, now}
+	}
 }
 
 const (
@@ -27,7 +41,10 @@ const (
 )
 
 // left returns how long it is until s may be fenced, or how soon to ask again. s was read before now.
-func (term *lastTerm) left(s ledger.Status, now time.Time) time.Duration {
+func (term *lastTerm) left(s ledger.Status, seen firstRead, now time.Time) time.Duration {
+	if term.unextended.Load() {
+		return ledger.FenceDelay(s.Term) - now.Sub(seen.at)
+	}
 	if !s.Extends() {
 		term.began.CompareAndSwap(nil, &now)
 	}
@@ -37,55 +54,63 @@ func (term *lastTerm) left(s ledger.Status, now time.Time) time.Duration {
 	return failoverInterval
 }
 
+// revocation leaves a short term to be counted from the revocation, as hosts of 0.2.0 keep no proof of an extension.
+func (term *lastTerm) revocation(s ledger.Status) ledger.Revocation {
+	r := ledger.Revocation{ID: s.ID, Revoked: func() { term.began.CompareAndSwap(nil, new(time.Now())) }}
+	if s.Suspected && s.Term > ledger.ShortTerm {
+		r.Unextended = func() { term.unextended.Store(true) }
+	}
+	return r
+}
+
 // revokeAll begins a try at those that can still extend their terms. Tries overlap, and each writes a name
 // of its own, so one soon misses a storage node that is silent.
-func (f *failover) revokeAll(ctx context.Context) {
-	terms := map[ledger.IncarnationID]*lastTerm{}
-	for id, w := range f.watched {
-		if term := w.last; term != nil && term.began.Load() == nil {
+func (f *failover) revokeAll(ctx context.Context, list []ledger.Status) {
+	var revocations []ledger.Revocation
+	for _, s := range list {
+		if term := f.watched[s.ID].last; term != nil && term.began.Load() == nil {
 			if term.tries++; term.tries < revokeEvery || term.tries%revokeEvery == 0 {
-				terms[id] = term
+				revocations = append(revocations, term.revocation(s))
 			}
 		}
 	}
-	if len(terms) == 0 {
+	if len(revocations) == 0 {
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
 		defer cancel()
-		err := f.revoke(ctx, slices.Collect(maps.Keys(terms)), func(id ledger.IncarnationID) { terms[id].began.CompareAndSwap(nil, new(time.Now())) })
-		if err != nil {
+		if err := f.revoke(ctx, revocations); err != nil {
 			slog.Warn("janitor: no host can be fenced until its term is revoked in the store", "err", err)
 		}
 	}()
 }
 
 // A revoker is ledger.Revoke on the store in which hosts enrol.
-type revoker func(ctx context.Context, ids []ledger.IncarnationID, revoked func(ledger.IncarnationID)) error
+type revoker func(context.Context, []ledger.Revocation) error
 
-func (j *Janitor) revoke(ctx context.Context, ids []ledger.IncarnationID, revoked func(ledger.IncarnationID)) error {
+func (j *Janitor) revoke(ctx context.Context, revocations []ledger.Revocation) error {
 	if !j.markSeen.Load() {
 		switch m, err := j.readMarks(ctx); {
 		case err != nil:
 			return err
 		case m.Stored == 0: // no host enrols before the store has a mark
-			for _, id := range ids {
-				revoked(id)
+			for _, r := range revocations {
+				r.Revoked()
 			}
 			return nil
 		case m.Unclaimed() && m.WrongStore() && m.Top > 0:
 			// The store was put back with etcd, or else is only a copy. That will do for those that the restore has marked dead, as no
 			// host starts anything before it has revoked them in the right one. One that is only suspected has joined since.
-			ids = slices.DeleteFunc(ids, func(id ledger.IncarnationID) bool {
-				s, known := j.members.Get(id)
-				return !known || s.Beat != 0
+			revocations = slices.DeleteFunc(revocations, func(r ledger.Revocation) bool {
+				s, known := j.members.Get(r.ID)
+				return !known || s.Beat != 0 || r.Unextended != nil
 			})
 		case m.WrongStore():
 			return errWrongStore
 		}
 	}
-	return ledger.Revoke(ctx, j.store, ids, revoked)
+	return ledger.Revoke(ctx, j.store, revocations)
 }
 
 // sweepTerms returns a task that removes from the store what hosts that have gone have left of their terms, and any role of its comparisons.

@@ -50,6 +50,7 @@ type simHost struct {
 	inc *ledger.Incarnation
 	// These are guarded by world.mu. Only the main loop changes copies.
 	deadline time.Time
+	term     time.Duration
 	copies   map[string]*liveCopy
 }
 
@@ -62,7 +63,7 @@ type liveCopy struct {
 // register starts an incarnation and renews it, telling renewed when each was sent.
 func (p *process) register(role ledger.Role, renewed func(sent time.Time)) (*ledger.Incarnation, error) {
 	sent := time.Now()
-	inc, err := p.ledger.Register(p.ctx, ledger.Member{Name: p.name, Role: role, Term: simTerm})
+	inc, err := p.ledger.Register(p.ctx, ledger.Member{Name: p.name, Role: role, Term: max(simTerm, p.lease)})
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func (p *process) register(role ledger.Role, renewed func(sent time.Time)) (*led
 }
 
 func startHost(p *process) (h *simHost, err error) {
-	h = &simHost{process: p, copies: map[string]*liveCopy{}}
+	h = &simHost{process: p, term: simTerm, copies: map[string]*liveCopy{}}
 	if h.inc, err = p.register(ledger.Host, h.prolong); err != nil {
 		return nil, err
 	}
@@ -111,7 +112,7 @@ func runHost(p *process) {
 
 func (h *simHost) prolong(sent time.Time) {
 	h.locked(func() {
-		if until := sent.Add(simTerm); until.After(h.deadline) {
+		if until := sent.Add(h.term); until.After(h.deadline) {
 			h.deadline = until
 		}
 	})
@@ -121,12 +122,14 @@ func (h *simHost) prolong(sent time.Time) {
 func (h *simHost) extend(offset time.Duration) {
 	ctx := context.WithValue(h.ctx, taskKey{}, true)
 	enrolment := h.ledger.NewEnrolment(&cachingProxy{Store: h.store}, h.inc.ID, 0)
+	enrolment.Lengthen(h.lease)
 	kept := false
 	for time.Sleep(offset); ctx.Err() == nil; time.Sleep(ledger.RenewInterval/2 + 1) {
 		sent, late := time.Now(), false
-		h.locked(func() { late = time.Until(h.deadline) < simTerm/2 })
+		h.locked(func() { late = time.Until(h.deadline) < h.term-simTerm/2 })
 		if !late {
 			kept = kept || enrolment.Keep(ctx, func(ctx context.Context) error { return h.ledger.Renew(ctx, h.inc, nil) }) == nil
+			h.locked(func() { h.term = min(h.inc.Term, enrolment.Term()) })
 		} else if kept = enrolment.Extend(ctx) == nil; kept {
 			h.prolong(sent)
 			h.locked(func() { h.counts["extensions"]++ })
@@ -439,9 +442,9 @@ func runJanitor(p *process) {
 func runFailover(p *process) {
 	j := must(New(Config{Ledger: p.ledger, Store: p.store, Hosts: func(string) apiconnect.HostClient { return mute{} }}))
 	// A revocation outlives the step that began it.
-	f := newFailover(p.ledger, j.members, func(_ context.Context, ids []ledger.IncarnationID, revoked func(ledger.IncarnationID)) error {
+	f := newFailover(p.ledger, j.members, func(_ context.Context, revocations []ledger.Revocation) error {
 		time.Sleep(time.Nanosecond) // so that a seed repeats
-		return j.revoke(context.WithValue(p.ctx, taskKey{}, true), ids, revoked)
+		return j.revoke(context.WithValue(p.ctx, taskKey{}, true), revocations)
 	})
 	for p.ctx.Err() == nil {
 		time.Sleep(failoverInterval / 2)

@@ -47,6 +47,8 @@ type process struct {
 	rand   *rand.Rand
 	ledger *ledger.Ledger
 	store  blob.Store
+	// lease is zero unless it is a host with a long one.
+	lease time.Duration
 
 	// These are guarded by world.mu.
 	op     string    // what its main loop is doing

@@ -26,13 +26,18 @@ type survey struct {
 	failed map[ledger.Record]error
 }
 
-// takeSurvey walks records, which are in the order of ledger.ReadRoots.
-func (j *Janitor) takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool) (*survey, error) {
+// takeSurvey walks records, which are in the order of ledger.ReadRoots. giveWay, unless it is nil, is called before each.
+func (j *Janitor) takeSurvey(ctx context.Context, reader snapshot.Reader, records []ledger.Record, wanted func(pack.ID) bool, giveWay func()) (*survey, error) {
 	s := &survey{
 		reader: reader, wanted: wanted,
 		chunks: map[pack.ID]map[uint32]pack.Ref{}, failed: map[ledger.Record]error{},
 	}
-	return s, j.byKind(ctx, records, func(i int) { s.walk(ctx, records[i]) })
+	return s, j.byKind(ctx, records, func(i int) {
+		if giveWay != nil {
+			giveWay()
+		}
+		s.walk(ctx, records[i])
+	})
 }
 
 // kind orders records so that ancestors tend to come first.

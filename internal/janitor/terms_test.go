@@ -38,7 +38,7 @@ func TestARestoreOutlastsAHostThatItHasForgotten(t *testing.T) {
 		check(t, errors.Join(err, forgotten.Extend(ctx)))
 
 		check(t, newJanitor(t, backup, store).ledger.DeclareRestore(ctx, ""))
-		for _, want := range []time.Duration{ledger.FenceDelay(ledger.DefaultTerm), 0} { // only the first has to wait
+		for _, want := range []time.Duration{ledger.FenceDelay(ledger.ShortTerm), 0} { // only the first has to wait
 			_, fresh, err := enrol(t, backup, store)
 			began := time.Now()
 			check(t, errors.Join(err, fresh.OutlastOtherEras(ctx), fresh.Extend(ctx)))

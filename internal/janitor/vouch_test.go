@@ -32,7 +32,7 @@ func TestAJanitorVouchesForEtcdOnlyOnceItHasSeenTheStore(t *testing.T) {
 		members := must(j.ledger.WatchMembers(t.Context()))
 		go j.Run(t.Context())
 		t.Cleanup(func() { time.Sleep(time.Minute) })
-		if time.Sleep(2 * ledger.DefaultTerm); members.Vouched() {
+		if time.Sleep(2 * ledger.ShortTerm); members.Vouched() {
 			t.Error("it cannot know of a restore, and vouches")
 		}
 		store.back.Store(true)

@@ -55,6 +55,9 @@ type Commit struct {
 	// Only Fork creates sandboxes.
 	Put    []Record
 	Delete []Record
+
+	// fork, if set, is the rest of a fork that replaces one of the records.
+	fork *change
 }
 
 // Commit applies c, and then brings the Rev of the records in c.Put up to date.
@@ -160,6 +163,12 @@ func (c *Commit) change() (*change, error) {
 		} else if err := c.put(ch, r, held); err != nil {
 			return nil, err
 		}
+	}
+	if c.fork != nil {
+		for i, guard := range c.fork.guards {
+			ch.require(guard, c.fork.refusals[i])
+		}
+		ch.write(c.fork)
 	}
 	return ch, nil
 }

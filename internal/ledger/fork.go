@@ -39,6 +39,8 @@ var (
 // *ConflictError if source has changed, and a *DeadError if an incarnation is
 // not live, and ErrFull if etcd has no room. A host that dies during the call may still get children, lost ones.
 //
+// source may also be a *Sandbox, which its one child then replaces (replace.go).
+//
 // If key has been used, Fork returns what Forked does and repeated is true.
 func (l *Ledger) Fork(ctx context.Context, key string, source Record, children []*Sandbox) (_ []*Sandbox, repeated bool, err error) {
 	f, err := newFork(key, source, children, l.BatchBytes/2, !l.ungrouped)
@@ -186,9 +188,14 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int, inGr
 	var first Sandbox
 	switch was := originOf(source).stored().(type) {
 	case *Snapshot:
-		first = Sandbox{Needs: was.Needs, Parent: was.ID, Saved: &api.Saved{Snapshot: was.ID, At: timestamp(was.Created)}}
+		first = Sandbox{Needs: was.Needs, Parent: was.ID, Line: was.ID, Saved: &api.Saved{Snapshot: was.ID, At: timestamp(was.Created)}}
 	case *Image:
 		first = Sandbox{Needs: was.Needs, Saved: &api.Saved{Snapshot: was.Name, At: timestamp(was.Created)}}
+	case *Sandbox:
+		if len(children) > 1 || was.Destroyed {
+			return nil, invalid("only one sandbox can replace %v", was)
+		}
+		first = startOfHeir(was)
 	default:
 		return nil, invalid("a fork's source must be a snapshot or an image that was read from the ledger")
 	}
@@ -200,7 +207,7 @@ func newFork(key string, source Record, children []*Sandbox, partBytes int, inGr
 	for i, s := range children {
 		*s = Sandbox{
 			ID: childID(f.family, i), Incarnation: s.Incarnation, Spec: s.Spec, Labels: s.Labels, TTL: s.TTL,
-			Root: first.Root, Needs: first.Needs, Parent: first.Parent, Line: first.Parent, Saved: first.Saved,
+			Root: first.Root, Needs: first.Needs, Parent: first.Parent, Line: first.Line, Saved: first.Saved, OpenFileBytes: first.OpenFileBytes,
 			Epoch: 1, Generation: max(s.Generation, 1), Created: now, Starting: s.Starting && s.TTL > 0 && s.TTL < startGrace,
 		}
 		if s.TTL > 0 {
@@ -270,11 +277,16 @@ func (f *fork) partFor(children []*Sandbox, partBytes int) *change {
 	return &f.parts[n]
 }
 
-// begin returns a change that needs the key to be free and the source unchanged.
-func (f *fork) begin() *change {
+func (f *fork) withFreeKey() *change {
 	ch := new(change)
 	ch.require(kv.Absent(familyPrefix+f.family), errKeyTaken)
 	ch.require(kv.Absent(pendingPrefix+f.family), errKeyTaken)
+	return ch
+}
+
+// begin returns a change that needs the key to be free and the source unchanged.
+func (f *fork) begin() *change {
+	ch := f.withFreeKey()
 	ch.require(kv.Unchanged(f.source.key(), f.source.revision()), &ConflictError{f.source})
 	return ch
 }
@@ -297,6 +309,9 @@ func (c *change) with(other change) *change {
 }
 
 func (l *Ledger) tryFork(ctx context.Context, f *fork) (err error) {
+	if old, ok := f.source.(*Sandbox); ok {
+		return f.replace(ctx, l, old)
+	}
 	revs := make([]int64, len(f.parts))
 	if len(f.parts) == 1 {
 		revs[0], err = l.apply(ctx, f.publish(f.begin().with(f.parts[0])))

@@ -77,7 +77,7 @@ const (
 	provisionalKey = "fy/provisional" // until a janitor founds the cluster
 	restoredKey    = "fy/restored"
 	witnessKey     = "fy/witness"       // its version is the count of a Witness
-	savedKey       = "fy/witness-saved" // the name of the latest Witness that is in the store and follows a save, from level 4 on
+	savedKey       = "fy/witness-saved" // the latest savedWitness, from level 4 on
 	eraKey         = "fy/era"           // the floor of the last restore
 	floorKey       = "fy/floor"         // after a restore: the generation to which sandboxes are still being raised
 )

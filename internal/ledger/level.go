@@ -194,7 +194,7 @@ func (l *Ledger) renewingMembers(ctx context.Context) ([]Status, error) {
 	}
 	longest := slices.MaxFunc(members, func(a, b Status) int { return cmp.Compare(a.Term, b.Term) }).Term
 	slog.Info("the cluster is below this build's lowest level; checking whether its roles still run", "level", l.Level())
-	if err := sleep(ctx, 2*FenceDelay(max(longest, DefaultTerm))); err != nil {
+	if err := sleep(ctx, 2*FenceDelay(max(longest, ShortTerm))); err != nil {
 		return nil, err
 	}
 	beats, err := l.readOne(ctx, kv.Prefix(beatPrefix).Keys())

@@ -27,7 +27,7 @@ func TestAnOlderClusterIsRaisedOnceItsMembersHaveStopped(t *testing.T) {
 		laneIsOpen := func() bool {
 			return must(etcd.Txn(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(lanePrefix+"old", laid.Rev)}})).Succeeded
 		}
-		time.AfterFunc(DefaultTerm, func() { must(etcd.Txn(ctx, kv.Txn{Then: []kv.Op{renewal}})) })
+		time.AfterFunc(ShortTerm, func() { must(etcd.Txn(ctx, kv.Txn{Then: []kv.Op{renewal}})) })
 		_, err := OpenStore(ctx, etcd)
 		if older, ok := errors.AsType[*OlderRolesError](err); !ok || fmt.Sprint(older.Roles) != "[host elder gateway door]" || !laneIsOpen() {
 			t.Fatalf("beside a host that renews, it gives %v", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,10 +19,10 @@ import (
 	"github.com/forkyard/forkyard/internal/version"
 )
 
-// A member that renews every RenewInterval with DefaultTerm rides out an etcd
-// election, and is fenced about two terms after it dies.
+// A member that renews every RenewInterval with ShortTerm rides out an etcd
+// election, and is fenced about two terms after it dies. Hosts may have a longer one (lease.go).
 const (
-	DefaultTerm   = 5 * time.Second
+	ShortTerm     = 5 * time.Second
 	RenewInterval = time.Second
 )
 
@@ -42,7 +43,7 @@ type Member struct {
 	Name    string
 	Role    Role
 	Address string
-	// Term is how long it may act after it sent a renewal. Zero means DefaultTerm.
+	// Term is the longest that it may act after it sent a renewal. Zero means ShortTerm.
 	Term  time.Duration
 	Cores uint32
 	// Class says which snapshots it can run.
@@ -135,7 +136,7 @@ func decodeStatus(p kv.Pair) (Status, error) {
 // Register starts a new incarnation. That counts as its first renewal.
 func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	if m.Term <= 0 {
-		m.Term = DefaultTerm
+		m.Term = ShortTerm
 	}
 	m.Version, m.Level = version.String(), level.Top
 	value, err := m.encode(false)
@@ -174,18 +175,19 @@ func (l *Ledger) Renew(ctx context.Context, inc *Incarnation, load *api.Load) er
 	return l.renew(ctx, inc, load, l.timeout)
 }
 
-// KeepRenewing begins a renewal every RenewInterval until ctx ends. They overlap, and each waits a whole term
+// KeepRenewing begins a renewal every RenewInterval until ctx ends. They overlap, and each waits a whole short term
 // for its answer, so an etcd that is slow keeps the term from running out for as long as it can. begin is
 // called as each is sent; it returns the load to report, and what to call with Renew's result.
 func (l *Ledger) KeepRenewing(ctx context.Context, inc *Incarnation, begin func() (*api.Load, func(error))) {
 	var all sync.WaitGroup
 	defer all.Wait()
+	patience := min(inc.Term, ShortTerm) // then it turns to another member of etcd
 	for ctx.Err() == nil {
 		all.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, inc.Term)
+			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			load, done := begin()
-			done(l.renew(ctx, inc, load, func(int) time.Duration { return inc.Term }))
+			done(l.renew(ctx, inc, load, func(int) time.Duration { return patience }))
 		})
 		_ = sleep(ctx, RenewInterval) // the loop asks
 	}
@@ -199,10 +201,11 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 	// makes inc look alive for longer.
 	txn := kv.Txn{
 		If:   inc.remembered(),
-		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey), kv.Get(savedKey)},
+		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey)},
 		Else: inc.whyForgotten(),
 	}
-	txn.Then = append(txn.Then, deletions...)
+	publication, asked := l.proof.newest.beginRenewal()
+	txn.Then = slices.Concat(txn.Then, deletions, publication, []kv.Op{kv.Get(savedKey)})
 	res, err := l.retryWithin(ctx, txn, timeout)
 	if err != nil {
 		return err
@@ -211,7 +214,7 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		return l.forgotten(ctx, inc, res.Replies)
 	}
 	l.noteLevel(res.Replies[2].One())
-	l.noteStoredMark(res.Replies[3].One(), res.Replies[4].One())
+	l.proof.newest.note(asked, res.Replies[3].One(), res.Replies[len(res.Replies)-1].One())
 	inc.noteClosed(abandoned)
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
@@ -304,11 +307,10 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 		return err
 	}
 	// The dead can open no more, so a fenced incarnation never has an upload.
-	if err := l.closeOrphanedUploads(ctx); err != nil {
-		return err
-	}
-	present := l.NewPeers()
-	if err := present.Refresh(ctx); err != nil {
+	// The members are read meanwhile, since each trip to a slow etcd delays the failover.
+	present, refreshed := l.NewPeers(), make(chan error, 1)
+	go func() { refreshed <- present.Refresh(ctx) }()
+	if err := errors.Join(l.closeOrphanedUploads(ctx), <-refreshed); err != nil {
 		return err
 	}
 	changes := make([]*change, len(members))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -13,13 +14,18 @@ import (
 var ErrNameTaken = errors.New("the name is taken")
 
 // nameWatch is how long a member of the same name must stay silent to count as a predecessor that has crashed.
-// It is then marked dead, so this is as long as a janitor would wait.
-const nameWatch = DefaultTerm + RenewInterval
+// It is then marked dead, so this is as long as a janitor would wait. One with a long lease may still come back until it is fenced.
+func nameWatch(rival Status) time.Duration {
+	if rival.Term > ShortTerm {
+		return FenceDelay(rival.Term) + 2*ShortTerm
+	}
+	return rival.SuspectAfter()
+}
 
 // rivals lists the live incarnations with m's name. One at m's own address is gone, as m holds the port.
-func rivals(view *Members, m Member) (found []Status) {
+func rivals(view *Members, m Member, ended ...IncarnationID) (found []Status) {
 	for _, s := range view.List() {
-		if (s.State == Live || s.Suspected) && s.Role == m.Role && s.Name == m.Name && s.Address != m.Address {
+		if (s.State == Live || s.Suspected) && s.Role == m.Role && s.Name == m.Name && s.Address != m.Address && !slices.Contains(ended, s.ID) {
 			found = append(found, s)
 		}
 	}
@@ -30,14 +36,14 @@ func nameTaken(rival Status) error {
 	return fmt.Errorf("%w: the %s at %s is called %q too; give this one another --name", ErrNameTaken, rival.Role, rival.Address, rival.Name)
 }
 
-// CheckName fails if another member with m's name is still renewing. Give ConfirmName the revision that it returns.
-func (l *Ledger) CheckName(ctx context.Context, m Member) (checked int64, err error) {
+// CheckName fails if another member with m's name is still renewing, other than those known to have ended. Give ConfirmName the revision that it returns.
+func (l *Ledger) CheckName(ctx context.Context, m Member, ended ...IncarnationID) (checked int64, err error) {
 	view := l.NewPeers()
 	if err := view.Refresh(ctx); err != nil {
 		return 0, err
 	}
 	checked, _ = view.Revision()
-	if len(rivals(view, m)) == 0 {
+	if len(rivals(view, m, ended...)) == 0 {
 		return checked, nil
 	}
 	view = l.NewMembers()
@@ -48,17 +54,20 @@ func (l *Ledger) CheckName(ctx context.Context, m Member) (checked int64, err er
 		if err := view.Refresh(ctx); err != nil {
 			return 0, err
 		}
-		if len(rivals(view, m)) == 0 {
+		silent := rivals(view, m, ended...)
+		if len(silent) == 0 {
 			return checked, nil
 		}
-		for _, rival := range rivals(view, m) {
+		var longest time.Duration
+		for _, rival := range silent {
+			longest = max(longest, nameWatch(rival))
 			if beat, seen := beats[rival.ID]; seen && rival.Beat > beat {
 				return 0, nameTaken(rival)
 			}
 			beats[rival.ID] = rival.Beat
 		}
-		if watched >= nameWatch {
-			err = l.MarkDead(ctx, rivals(view, m)...)
+		if watched >= longest {
+			err = l.MarkDead(ctx, silent...)
 		} else {
 			err = sleep(ctx, lookEvery)
 		}

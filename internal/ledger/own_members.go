@@ -15,7 +15,7 @@ import (
 // A newer backup may be restored under a running role, and every member's beat is then later than before. A restore interrupts
 // etcd, so after an interruption a member must be seen to renew once more.
 func (v *view) noteRenewals(old *view, retried bool) {
-	uninterrupted := !retried && v.at.Sub(old.at) < DefaultTerm
+	uninterrupted := !retried && v.at.Sub(old.at) < ShortTerm
 	for i := range v.list {
 		var was Status
 		s := &v.list[i]

@@ -31,13 +31,13 @@ func TestANewerBackupsHostsAreNotTakenToRenewHere(t *testing.T) {
 		for range 3 {
 			want(false)
 			want(false)
-			time.Sleep(DefaultTerm)
+			time.Sleep(ShortTerm)
 			wantErr(t, "renewal", original.Renew(ctx, host, nil), nil)
 			etcd.Store(memory.Backup())
 		}
 		want(false)
 		// However slow etcd is, a member that does renew here is found.
-		time.Sleep(DefaultTerm)
+		time.Sleep(ShortTerm)
 		wantErr(t, "renewal", drill.Renew(ctx, host, nil), nil)
 		want(true)
 	})

@@ -39,7 +39,7 @@ type StoreMark struct {
 	etcd    uint64
 	witness Witness
 	// saved is the published witness, if savedRev is not zero (store_saved.go).
-	saved Witness
+	saved savedWitness
 	// awaited is what Stored must reach before any save is committed.
 	awaited uint64
 	// heard has the asks that were in the store of the mark Stored.
@@ -53,6 +53,7 @@ func (m StoreMark) Era() uint64 { return m.witness.era }
 
 // GetStoreMark reads the mark.
 func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
+	asked := l.proof.newest.beginRead()
 	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey),
 		kv.Get(storeMovedKey), kv.Get(wantedMarkKey), kv.Get(heardKey), kv.Get(holdKey), kv.Get(provisionalKey), kv.Get(coldStartKey), kv.Get(savedKey))
 	if err != nil {
@@ -65,7 +66,8 @@ func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	err = unmarshal(res.Replies[0].One(), &m)
 	mark := StoreMark{Count: m.Count, Rev: res.Replies[0].One().Rev, etcd: res.Cluster, restoredRev: res.Replies[2].One().Rev}
 	saved := res.Replies[12].One()
-	mark.Stored = l.noteStoredMark(res.Replies[1].One(), saved)
+	l.proof.newest.note(asked, res.Replies[1].One(), saved)
+	mark.Stored, _ = binary.Uvarint(res.Replies[1].One().Value)
 	mark.saved, mark.savedRev = decodeSaved(saved), saved.Rev
 	mark.heard, mark.Held = string(res.Replies[8].One().Value), res.Replies[9].One().Rev != 0
 	mark.Moved, mark.Restored = mark.Rev != 0 && m.EtcdCluster != res.Cluster, mark.restoredRev != 0

@@ -45,13 +45,12 @@ type storeProof struct {
 	doubted atomic.Pointer[uint64]
 	// movedRev is the revision of storeMovedKey that it was last held for.
 	movedRev atomic.Pointer[int64]
-	// stored and era are as etcd last gave them.
-	stored atomic.Uint64
-	era    atomic.Pointer[uint64]
+	// era is as etcd last gave it.
+	era atomic.Pointer[uint64]
 	// takenEra is that of the last TakeOver.
 	takenEra atomic.Uint64
 	asks     asks
-	saved    savedWitnesses
+	newest   newestObjects
 }
 
 func (p *storeProof) hold(m StoreMark) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -11,120 +12,199 @@ import (
 )
 
 // A store that restarts on a recent copy has the latest mark, but may lack the saves since. Each save is followed by a Witness
-// anyway, so hosts publish the name of their last such one in etcd, once a second, and renewals bring the latest to every role.
+// anyway, so a host's renewal publishes its last such one in etcd, and brings back the latest of any host.
 // A store that lacks that very object is the wrong one (test/model/saved.pml):
 //
 //   - A witness is published only if the endpoint that took it had the one that was published before.
-//   - A later witness proves nothing, as a resume may have put it in the copy.
+//   - No later object stands for it. A resume may have put a later witness in the copy, and a janitor a later mark.
+//   - It stands for a mark only if its host had found that mark before it wrote the witness.
 //   - A witness is deleted only once a later one has been published, or if it never will be.
-type savedWitnesses struct {
+type savedWitness struct {
+	Witness
+	// mark is the count of the latest mark that it stands for.
+	mark uint64
+}
+
+// encode gives values that sort as their witnesses do.
+func (w savedWitness) encode() []byte {
+	value := binary.BigEndian.AppendUint64(nil, w.era)
+	value = binary.BigEndian.AppendUint64(value, uint64(w.count))
+	return binary.BigEndian.AppendUint64(value, w.mark)
+}
+
+func decodeSaved(p kv.Pair) savedWitness {
+	if len(p.Value) < 24 {
+		return savedWitness{}
+	}
+	word := binary.BigEndian.Uint64
+	return savedWitness{Witness{era: word(p.Value), count: int64(word(p.Value[8:]))}, word(p.Value[16:])}
+}
+
+// namesToFind returns the objects by which a store shows that it has the mark with that count, and all saves up to w.
+func (w savedWitness) namesToFind(mark uint64) (names []string) {
+	if w.count > 0 {
+		names = append(names, w.Name())
+	}
+	if mark > w.mark {
+		names = append(names, StoreMarkName(mark))
+	}
+	return names
+}
+
+// NewestNames returns the objects that the right store has, and any earlier copy of it lacks one of.
+func (m StoreMark) NewestNames() []string { return m.saved.namesToFind(m.Stored) }
+
+// newestObjects is what this process knows of the latest mark and the last save.
+type newestObjects struct {
 	mu sync.Mutex
-	// own has been stored by this process. It outlasts its publication, since a reply that etcd gave before that can arrive after it.
-	own Witness
-	// ownUntilMark says that own has been published, and so is dropped once the mark changes.
-	ownUntilMark bool
-	// published is as etcd last gave it, and markRev is the revision at which the latest mark was confirmed.
-	published kv.Pair
-	markRev   int64
+	// mark and published are etcd's. found is the last mark that the store has shown.
+	mark, found uint64
+	published   savedWitness
+	// own has been stored by this process, and etcd is not known to have it or a later one.
+	own savedWitness
+	// changes counts those of mark and published.
+	changes uint64
 }
 
-func decodeSaved(p kv.Pair) Witness {
-	w, _ := Witnesses([]string{string(p.Value)})
-	return w
+// beginRead must come before a request to etcd whose reply is given to note.
+func (n *newestObjects) beginRead() (asked uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.changes
 }
 
-// note takes in the pairs of savedKey and storedMarkKey.
-func (s *savedWitnesses) note(published, mark kv.Pair) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ownUntilMark && mark.Rev != s.markRev {
-		s.own, s.ownUntilMark = Witness{}, false
+// beginRenewal is beginRead, and also returns what publishes this process's witness unless etcd has a later one.
+func (n *newestObjects) beginRenewal() (publication []kv.Op, asked uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.own.count > 0 {
+		put := kv.Txn{If: []kv.Cmp{kv.Absent(floorKey)}, Then: []kv.Op{kv.Put(savedKey, n.own.encode())}}
+		// Any value of the same witness sorts after this prefix.
+		isThere := kv.Cmp{Key: savedKey, Above: string(n.own.encode()[:16])}
+		publication = []kv.Op{kv.Nest(kv.Txn{If: []kv.Cmp{isThere}, Else: []kv.Op{kv.Nest(put)}})}
 	}
-	s.published, s.markRev = published, mark.Rev
+	return publication, n.changes
 }
 
-// sought returns the witness that the store must have. It is zero if the mark is later, as a janitor has then looked for it.
-func (s *savedWitnesses) sought() Witness {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch published := decodeSaved(s.published); {
-	case s.own.compare(published) > 0:
-		return s.own
-	case s.published.Rev > s.markRev:
-		return published
+// note takes in the pairs of storedMarkKey and savedKey. Both rise, except at a restore or when an operator accepts a copy.
+// Replies arrive in any order, so only one to a request from after the last change is believed if it has less.
+func (n *newestObjects) note(asked uint64, storedMark, saved kv.Pair) {
+	mark, _ := binary.Uvarint(storedMark.Value)
+	published := decodeSaved(saved)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if asked != n.changes {
+		mark = max(mark, n.mark)
+		if published.Before(n.published.Witness) {
+			published = n.published
+		}
 	}
-	return Witness{}
+	if mark != n.mark || published != n.published {
+		n.mark, n.published, n.found = mark, published, min(n.found, mark)
+		n.changes++
+	}
+	if !published.Before(n.own.Witness) {
+		n.own = savedWitness{}
+	}
 }
 
-// StoreSavedWitness puts w, which follows a save. From then on this process takes no store for its own that lacks it.
-// The caller must keep it until PublishWitness has been given a later one.
+// sought returns the mark and the witness that the store must have. Either may be zero.
+func (n *newestObjects) sought() (mark uint64, w savedWitness) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.published.Before(n.own.Witness) {
+		return n.mark, n.own
+	}
+	return n.mark, n.published
+}
+
+func (n *newestObjects) noteFound(mark uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.found = min(max(n.found, mark), n.mark)
+}
+
+// StoreSavedWitness puts w, which follows a save. From then on this process takes no store for its own that lacks it, and its
+// renewals publish it. The caller must keep it until PublishedWitness is a later one.
 func (l *Ledger) StoreSavedWitness(ctx context.Context, store blob.Store, w Witness) error {
 	if l.Level() < level.Four {
 		return store.Put(ctx, w.Name(), nil)
 	}
+	n := &l.proof.newest
+	n.mu.Lock()
+	saved := savedWitness{w, n.found}
+	n.mu.Unlock()
 	if err := store.Put(blob.GuardAfter(ctx), w.Name(), nil); err != nil {
 		return err
 	}
-	s := &l.proof.saved
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.own, s.ownUntilMark = w, false
-	return nil
-}
-
-// PublishWitness tells every role of a witness that StoreSavedWitness has put, unless a later one has been published. It fails with a *DeadError.
-func (l *Ledger) PublishWitness(ctx context.Context, inc *Incarnation, w Witness) error {
-	s := &l.proof.saved
-	s.mu.Lock()
-	seen := s.published
-	s.mu.Unlock()
-	for l.Level() >= level.Four && w.compare(decodeSaved(seen)) > 0 {
-		reads := []kv.Op{kv.Get(savedKey), kv.Get(storedMarkKey)}
-		put := kv.Txn{If: []kv.Cmp{kv.Unchanged(savedKey, seen.Rev)}, Then: []kv.Op{kv.Put(savedKey, []byte(w.Name()))}}
-		res, err := l.retry(ctx, kv.Txn{If: append(inc.remembered(), kv.Absent(floorKey)), Then: append([]kv.Op{kv.Nest(put)}, reads...)})
-		if err != nil {
-			return err
-		}
-		if !res.Succeeded {
-			return &DeadError{inc.ID}
-		}
-		seen = res.Replies[1].One()
-		s.note(seen, res.Replies[2].One())
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.own == w {
-		s.ownUntilMark = true
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.own.Before(w) {
+		n.own = saved
 	}
 	return nil
 }
 
-// findLatest is findMark, but looks for the last save's witness instead if that is later. It asks etcd only if that is missing.
+// PublishedWitness is as etcd has last given it.
+func (l *Ledger) PublishedWitness() Witness {
+	n := &l.proof.newest
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.published.Witness
+}
+
+// findLatest is findMark, but also looks for the last save's witness. It asks etcd only if that is missing.
 func (l *Ledger) findLatest(ctx context.Context, endpoint blob.View) error {
+	n := &l.proof.newest
 	for {
-		w := l.proof.saved.sought()
-		if w != (Witness{}) && endpoint.Has(ctx, w.Name()) {
+		mark, w := n.sought()
+		if w.count == 0 || n.lookFor(ctx, endpoint, w) {
+			if mark > w.mark {
+				if err := l.findMark(ctx, endpoint); err != nil {
+					return err
+				}
+			}
+			n.noteFound(mark)
 			return nil
-		}
-		if err := l.findMark(ctx, endpoint); err != nil || w == (Witness{}) {
-			return err
-		}
-		names, err := endpoint.Names(ctx, StoreMarkPrefix)
-		if err != nil || slices.Contains(names, w.Name()) {
-			return err
 		}
 		// It may have been deleted since this process last heard from etcd.
-		asking, cancel := context.WithTimeout(ctx, RenewInterval)
-		_, err = l.GetStoreMark(asking)
-		cancel()
+		var unheard error
+		if n.seeks(w) {
+			asking, cancel := context.WithTimeout(ctx, RenewInterval)
+			_, unheard = l.GetStoreMark(asking)
+			cancel()
+		}
+		if !n.seeks(w) {
+			continue
+		}
+		names, err := endpoint.Names(ctx, StoreMarkPrefix)
 		latest, _ := Witnesses(names)
 		switch {
-		case err != nil && latest.compare(w) > 0: // uploads go on without etcd
-			return nil
-		case l.proof.saved.sought() == w:
+		case err != nil:
+			return err
+		case slices.Contains(names, w.Name()), unheard != nil && w.Before(latest): // uploads go on without etcd
+			return l.findMark(ctx, endpoint)
+		case n.seeks(w):
 			return ErrWrongStore
 		}
 	}
+}
+
+func (n *newestObjects) seeks(w savedWitness) bool {
+	_, now := n.sought()
+	return now == w
+}
+
+// lookFor gives up a slow read once there is a later witness to look for, which lies on other disks.
+func (n *newestObjects) lookFor(ctx context.Context, endpoint blob.View, w savedWitness) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for sleep(ctx, RenewInterval/4) == nil && n.seeks(w) {
+		}
+		cancel()
+	}()
+	return endpoint.Has(ctx, w.Name())
 }
 
 // NeedlessWitnesses returns the names of those that a janitor may delete after it has put a later mark than m.
@@ -137,14 +217,6 @@ func (l *Ledger) NeedlessWitnesses(m Marks) []string {
 	kept := Witness{era: m.Era(), count: m.saved.count}
 	return slices.DeleteFunc(earlier, func(name string) bool {
 		w, _ := Witnesses([]string{name})
-		return w.compare(kept) >= 0
+		return !w.Before(kept)
 	})
-}
-
-// LatestName is that of the last object that is known to have reached the store: a mark, or a save's witness.
-func (m StoreMark) LatestName() string {
-	if m.savedRev > m.storedRev {
-		return m.saved.Name()
-	}
-	return StoreMarkName(m.Stored)
 }

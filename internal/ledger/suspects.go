@@ -15,8 +15,10 @@ import (
 const suspectPrefix = "fy/suspect/" // + incarnation: the revision of the beat at which it was last suspected
 
 // FenceDelay is how long a term that can no longer be prolonged must be waited out. The margin allows for
-// clocks that run at different rates, and for the time that a warden takes to freeze.
-func FenceDelay(term time.Duration) time.Duration { return term + term/3 }
+// clocks whose rates differ by a thirtieth, and for the 1.5 s that a warden may take to freeze.
+func FenceDelay(term time.Duration) time.Duration {
+	return term + (term+9*min(term, ShortTerm))/30
+}
 
 // Suspect shows members as Dead and Suspected, until they next renew. They must have been read with their loads.
 func (l *Ledger) Suspect(ctx context.Context, members ...Status) error {

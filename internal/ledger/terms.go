@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -52,17 +53,21 @@ type Enrolment struct {
 	store  blob.Store
 	folder string
 	era    uint64
+	// wanted is the term that Keep enrols for.
+	wanted time.Duration
 
 	mu sync.Mutex
 	// valid says that a renewal has succeeded since the enrolment was stored. Whoever declares a restore then finds it.
 	valid bool
-	// proofs are those that a listing has yet to show.
-	proofs map[string]bool
+	// term is the one that it was stored with.
+	term time.Duration
+	// proofs has until when each must stay in the store, which is as long as the extension that it has earned. Zero means that it is being listed.
+	proofs map[string]time.Time
 }
 
 // NewEnrolment returns one that allows nothing until Keep has succeeded. era must have been read after id registered.
 func (l *Ledger) NewEnrolment(store blob.Store, id IncarnationID, era uint64) *Enrolment {
-	return &Enrolment{ledger: l, store: store, folder: folderOf(id), era: era, proofs: map[string]bool{}}
+	return &Enrolment{ledger: l, store: store, folder: folderOf(id), era: era, wanted: ShortTerm, proofs: map[string]time.Time{}}
 }
 
 // Keep enrols the host, and clears the revocations of suspicions that it has outlived. renew must renew it in etcd.
@@ -74,9 +79,13 @@ func (e *Enrolment) Keep(ctx context.Context, renew func(context.Context) error)
 		return err
 	}
 	e.mu.Lock()
-	e.valid = e.valid && before.has(enrolmentName)
+	e.valid = e.valid && before.has(enrolmentName) && before.lease() == e.wanted
 	valid := e.valid
-	spent := slices.DeleteFunc(before.all(proofName), func(name string) bool { return e.proofs[name] })
+	maps.DeleteFunc(e.proofs, func(_ string, until time.Time) bool { return !until.IsZero() && time.Now().After(until) })
+	spent := slices.DeleteFunc(before.all(proofName), func(name string) bool {
+		_, needed := e.proofs[name]
+		return needed
+	})
 	e.mu.Unlock()
 	if !valid {
 		if err := e.enrol(ctx); err != nil {
@@ -90,7 +99,7 @@ func (e *Enrolment) Keep(ctx context.Context, renew func(context.Context) error)
 		}
 	}
 	e.mu.Lock()
-	e.valid = true
+	e.valid, e.term = true, e.wanted
 	e.mu.Unlock()
 	return deleteObjects(ctx, e.store, append(spent, before.all(revocationName)...))
 }
@@ -105,10 +114,21 @@ func (e *Enrolment) enrol(ctx context.Context) error {
 	if _, top := StoreMarkCounts(names); err != nil || mark.Stored == 0 || top < mark.Stored {
 		return errors.Join(ErrRevoked, err)
 	}
-	return e.store.Put(ctx, fmt.Sprint(e.folder, enrolmentName, e.era), nil)
+	if err := e.storeLease(ctx); err != nil {
+		return err
+	}
+	return e.store.Put(ctx, e.name(), nil)
 }
 
-// Extend is Renew through the store: if it succeeds, the host may act until its term, or DefaultTerm if that is less,
+func (e *Enrolment) name() string { return fmt.Sprint(e.folder, enrolmentName, e.era) }
+
+// Reach succeeds if the store answers. It costs far less than Extend, and extends nothing.
+func (e *Enrolment) Reach(ctx context.Context) error {
+	_, err := e.store.Get(ctx, e.name(), 0, blob.ToEnd)
+	return err
+}
+
+// Extend is Renew through the store: if it succeeds, the host may act until the Term that it had before
 // has passed since Extend was called. It must not be called once LongestExtension has passed.
 func (e *Enrolment) Extend(ctx context.Context) error {
 	// A listing that has this name is no older than this call, whatever a proxy may cache.
@@ -118,7 +138,7 @@ func (e *Enrolment) Extend(ctx context.Context) error {
 		e.mu.Unlock()
 		return ErrRevoked
 	}
-	e.proofs[proof] = true
+	e.proofs[proof] = time.Time{}
 	e.mu.Unlock()
 
 	var found folder
@@ -137,25 +157,43 @@ func (e *Enrolment) Extend(ctx context.Context) error {
 	case !e.valid || !found.has(enrolmentName) || found.has(revocationName):
 		return ErrRevoked
 	}
+	e.proofs[proof] = time.Now().Add(FenceDelay(e.term))
 	return nil
 }
 
 // Extends reports whether s may have enrolled.
 func (s Status) Extends() bool { return s.Role == Host }
 
-// Revoke calls revoked for each of ids, once every later Extend of it will fail until it has renewed in etcd again.
-// The store must be known to have the cluster's mark.
-func Revoke(ctx context.Context, store blob.Store, ids []IncarnationID, revoked func(IncarnationID)) error {
+// A Revocation ends one host's right to extend its term.
+type Revocation struct {
+	ID IncarnationID
+	// Revoked is called once every later Extend will fail, until the host has renewed in etcd again.
+	Revoked func()
+	// Unextended may be nil. It is called after that if no extension is left either, so that only etcd's renewals have to be waited out.
+	Unextended func()
+}
+
+// Revoke carries out revocations. The store must be known to have the cluster's mark.
+func Revoke(ctx context.Context, store blob.Store, revocations []Revocation) error {
 	name := revocationName + randomName()
 	var all errgroup.Group
 	all.SetLimit(storeCalls)
-	for _, id := range ids {
+	for _, r := range revocations {
 		all.Go(func() error {
-			err := store.Put(ctx, folderOf(id)+name, nil)
-			if err == nil {
-				revoked(id)
+			own := folderOf(r.ID) + name
+			if err := store.Put(ctx, own, nil); err != nil {
+				return err
 			}
-			return err
+			r.Revoked()
+			if r.Unextended == nil {
+				return nil
+			}
+			// Only a listing that has our name is known to be recent. Without one, the wait is longer.
+			found, err := blob.Names(ctx, store, folderOf(r.ID))
+			if err == nil && slices.Contains(found, own) && !folder(found).has(proofName) {
+				r.Unextended()
+			}
+			return nil
 		})
 	}
 	return all.Wait()
@@ -185,16 +223,18 @@ func (l *Ledger) endedFolders(ctx context.Context, store blob.Store) (map[Incarn
 // outlast revokes those that are enrolled, and waits out their terms. It then deletes their enrolments, so that nobody does that again.
 func outlast(ctx context.Context, store blob.Store, folders map[IncarnationID]folder) error {
 	var enrolments []string
-	var ids []IncarnationID
+	var revocations []Revocation
+	var longest time.Duration
 	for id, f := range folders {
-		if f.has(enrolmentName) {
-			ids, enrolments = append(ids, id), append(enrolments, f.all(enrolmentName)...)
+		if names := append(f.all(enrolmentName), f.all(leaseName)...); len(names) > 0 {
+			revocations, enrolments = append(revocations, Revocation{ID: id, Revoked: func() {}}), append(enrolments, names...)
+			longest = max(longest, f.lease())
 		}
 	}
-	if err := Revoke(ctx, store, ids, func(IncarnationID) {}); err != nil || len(ids) == 0 {
+	if err := Revoke(ctx, store, revocations); err != nil || len(revocations) == 0 {
 		return err
 	}
-	if err := sleep(ctx, FenceDelay(DefaultTerm)); err != nil {
+	if err := sleep(ctx, FenceDelay(longest)); err != nil {
 		return err
 	}
 	return deleteObjects(ctx, store, enrolments)

@@ -192,7 +192,7 @@ func (m *Members) Refreshed() time.Time { return m.view.Load().at }
 
 // Vouched reports whether some member has been seen to renew within a term. None does while a restore of etcd is
 // undeclared, as each counts only once it has looked for one in the store, and finds out of a later one from its renewals.
-func (m *Members) Vouched() bool { return time.Since(m.view.Load().renewed) < DefaultTerm }
+func (m *Members) Vouched() bool { return time.Since(m.view.Load().renewed) < ShortTerm }
 
 // Revision returns etcd's revision as of the last refresh, and when that was.
 func (m *Members) Revision() (int64, time.Time) {

@@ -32,6 +32,9 @@ func (w Witness) Name() string {
 // Era is that of the StoreMark in whose time it was raised.
 func (w Witness) Era() uint64 { return w.era }
 
+// Before reports whether w was raised before other.
+func (w Witness) Before(other Witness) bool { return w.compare(other) < 0 }
+
 func (w Witness) compare(other Witness) int {
 	return cmp.Or(cmp.Compare(w.era, other.era), cmp.Compare(w.count, other.count))
 }

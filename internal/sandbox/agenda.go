@@ -60,7 +60,7 @@ func (j *jobs) reviewStandstill() {
 	if r == nil || activity.ResidentSince.After(since.Add(stall.LeastSilence)) || s.stalls.InterruptionSince(since) == "" {
 		return
 	}
-	ran := process.RanSince(since)
+	ran := r.processes.RanSince(since)
 	var sessions []uint32
 	live := map[uint32]bool{}
 	for thread, session := range r.threads() {
@@ -72,13 +72,21 @@ func (j *jobs) reviewStandstill() {
 	awaited, ended := s.commands.RanSince(stopped, func(session uint32) bool { return live[session] })
 	sessions = append(sessions, ended...)
 	// If it was not for us, init has run to reap a job. The table marks that too, but only once it has heard.
+	idleFrom := since
 	if !activity.LastCall.Before(since) {
-		ran = process.RanSince(stopped)
+		ran, idleFrom = r.processes.RanSince(stopped), stopped
 	}
-	if !s.is(starting) && !awaited && ended == nil && ran(r.jail.PID()) {
+	if !s.is(starting) && !awaited && ended == nil && ran(r.jail.PID()) && !r.initIsIdleSince(idleFrom) {
 		sessions = append(sessions, 0)
 	}
 	s.commands.MarkHeldUp(since, sessions)
+}
+
+// initIsIdleSince is exact where RanSince is not: that may count time which was stolen from the core as a later run.
+// An init that sleeps has told of every process that it has reaped.
+func (r *run) initIsIdleSince(since time.Time) bool {
+	status, err := tracee.ReadFields(r.jail.PID(), "status")
+	return err == nil && strings.HasPrefix(status.Get("State"), "S") && !r.jail.SpokeSince(since)
 }
 
 // threads returns the session of each of its programs' threads.

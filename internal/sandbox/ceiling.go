@@ -68,19 +68,20 @@ func (rt *Runtime) guardCeiling(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		copied := rt.pager.CopiedBytes()
+		copied, readAt := rt.pager.CopiedBytes(), time.Now()
 		memory, _ := rt.cfg.Ceiling.Memory() // a group that is gone holds nothing
 		memory.Private += rt.PagingBytes()
 		capacity := rt.memoryCapacity()
 		rt.private.Store(memory.Private)
 		rt.allowReadAhead(memory.Private, copied)
-		rt.pager.Relieve()
-		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
+		// The freeze comes first. A quota is set under a lock for the whole machine, and an eviction waits for its base's readers.
 		g.step(memory.Private, capacity)
-		// Look again before half the room can be gone.
+		g.setCores((float64(Stretched(ceiling)) - float64(memory.Private)) / coreFillRate / lateness.Seconds())
+		rt.pager.Relieve()
+		// Look again before half the room can be gone, counted from the reading.
 		room := float64(min(capacity, Stretched(capacity)-min(rt.SharedBytes(), capacity))) - float64(memory.Private)
 		seconds := room / 2 / coreFillRate / cmp.Or(g.cores, float64(runtime.NumCPU()))
-		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second)), 2*time.Millisecond))
+		timer.Reset(max(time.Duration(min(seconds, 1)*float64(time.Second))-time.Since(readAt), 2*time.Millisecond))
 	}
 }
 

@@ -107,6 +107,7 @@ func (rs *Resources) CPUWeight() uint32 { return rs.sandbox.limits.CpuWeight }
 func (rs *Resources) SetPriority(priority jail.Priority) {
 	if r := rs.sandbox.current(); r != nil {
 		r.jail.SetPriority(priority)
+		rs.sandbox.reading.activate()
 	}
 }
 
@@ -116,6 +117,7 @@ func (rs *Resources) Hold(on bool) {
 	s := rs.sandbox
 	rs.held.Store(on)
 	rs.applyHold()
+	s.reading.activate()
 	if on { // writing its files back takes blocks too
 		s.mu.Lock()
 		background := slices.Clone(s.background)

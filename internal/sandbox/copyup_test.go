@@ -49,6 +49,16 @@ var copyUpTests = map[string]func(*testing.T, *yard){
 			b.sh(run + name)
 		}
 	},
+	"AFirstWriteStopsNoOtherProcess": func(t *testing.T, y *yard) {
+		b, _ := inherit(t, y)
+		const script = `cd /w; sleep 600 &>/dev/null &
+			switches() { awk '/^voluntary/ { print $2 }' /proc/$!/status; }
+			until [ $(</proc/$!/comm) = sleep ] && grep -q nanosleep /proc/$!/wchan; do :; done
+			before=$(switches); trap : ALRM
+			for file in many/*; do echo new >>$file; done
+			echo $(($(switches) - before)); kill $!`
+		equal(t, strings.TrimSpace(b.sh(script)), "0")
+	},
 	"ReadersSeeWritesThatCopyNoData": func(t *testing.T, y *yard) {
 		b, run := inherit(t, y)
 		b.sh(run + "bare")

@@ -21,6 +21,8 @@ type Disks struct {
 	topBitInodes bool          // as in State
 	// peak is the most that main has been seen to hold since the sandbox's fork.
 	peak atomic.Uint64
+	// atRest is what it held when the sandbox last came to rest.
+	atRest atomic.Uint64
 
 	// These change only under the whole gate.
 	main  *disk.Disk  // and under Sandbox.mu
@@ -61,6 +63,14 @@ func (s *Sandbox) DiskBytes() uint64 {
 	return 0
 }
 
+// RecentBytes is DiskBytes, but for what a resting sandbox has written since the meter last checked it, a second ago at most.
+func (ds *Disks) RecentBytes() uint64 {
+	if s := ds.sandbox; s.Rest() == 0 {
+		return s.DiskBytes()
+	}
+	return ds.atRest.Load()
+}
+
 // measurePeak adds the disk's present use to its peak, and returns that.
 func (ds *Disks) measurePeak() uint64 {
 	used := ds.sandbox.DiskBytes()
@@ -91,7 +101,6 @@ func (ds *Disks) Footprint() disk.Footprint {
 func (ds *Disks) WriteBack() {
 	ctx, finish := ds.sandbox.untilCalled(context.Background())
 	defer finish()
-	ds.sandbox.captures.captureEarly(ctx)
 	if d := ds.current(); d != nil && ctx.Err() == nil {
 		d.WriteBack(ctx)
 	}

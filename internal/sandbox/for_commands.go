@@ -112,7 +112,7 @@ func (s forCommands) DueSessions(ctx context.Context, watch *process.TimerWatch,
 	if r == nil {
 		return nil
 	}
-	return watch.Due(ctx, r.processes, within)
+	return watch.Due(ctx, r.processes, r.jail.Cgroup().CPUTime(), within)
 }
 
 // SavedLog returns the latest commands of a saved state.

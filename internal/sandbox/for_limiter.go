@@ -44,6 +44,8 @@ type forLimiter struct {
 
 func (s forLimiter) InCall() bool { return s.inCall() }
 
+func (s forLimiter) Rests() bool { return s.Rest() != 0 }
+
 func (s forLimiter) Lock() (context.Context, func(), error) {
 	release, err := s.lock(s.life)
 	return s.life, release, err

@@ -28,6 +28,10 @@ print(before == (hash(bytes(heap)), hash(open("/f", "rb").read())))'`})
 		b.sh("until [ -e /ready1 ]; do sleep 0.01; done")
 		for _, id := range b.snapshot().Packs {
 			if b.Scratch.wrote(id) {
+				eventually(t, "the pack reaches the disk", func() bool {
+					_, staged := y.env.Scratch.AppendStaged(nil, pack.Location{Pack: id})
+					return !staged
+				})
 				path := filepath.Join(y.env.Scratch.Dir(), id.FileName())
 				check(t, os.WriteFile(path, make([]byte, y.env.Scratch.Size([]pack.ID{id})), 0))
 				check(t, y.env.Chunks.Evict(cache.Eviction{Only: []pack.ID{id}}))

@@ -193,6 +193,7 @@ func (f *freeze) kill(ctx context.Context, tried *Capture) (c *Capture, err erro
 	r.jail.Network().Doom()
 	s.Disks.main.Reserve(highestUnlinked)
 	frozen.Kill()
+	r.jail.NoteProgramsKilled()
 	s.launcher.retire(r)
 	f.hideStop()
 	if c != nil {

@@ -71,6 +71,9 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		return err
 	}
 	defer j.KeepThawed()()
+	if !s.trial {
+		j.Cgroup().KeepOpen()
+	}
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge}
 	r.memory = s.rt.pager.NewGroup(func(why error) { s.launcher.failMemory(r, why) })
 	s.rt.cfg.Scratch.Retain(r.mapped)
@@ -82,6 +85,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	// From here on Destroy finds the jail, or we find that it has been called.
 	s.mu.Lock()
 	s.run = r
+	s.reading.activateLocked()
 	s.residentSince = time.Now()
 	network := s.network
 	s.mu.Unlock()
@@ -113,7 +117,8 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	r.processes.SetLevel(s.level)
 	r.processes.SetFreezer(j)
 	r.processes.SetAdmitter(s.admitLargeCall)
-	r.processes.SetDisk(process.Disk{Tree: s.Disks.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.Disks.main.OpenWritten, Filler: s.Disks.main, Copying: s.watchdog.watchCopy})
+	r.processes.SetDisk(process.Disk{Tree: s.Disks.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.Disks.main.OpenWritten, Filler: s.Disks.main, Copying: s.watchdog.watchCopy,
+		AnnounceFirstTries: s.rt.cfg.Files.AnnounceFirstTries})
 	gauge.watch(r)
 	r.processes.ShowMachine(process.Machine{
 		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, Usage: gauge.usage, UptimeOffset: s.clock.offsets().Boottime,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
@@ -30,18 +31,11 @@ type longJob struct {
 func (rt *Runtime) watchLongJobs(ctx context.Context) {
 	var jobs map[*run]longJob
 	var allCPU time.Duration
-	ticker := time.NewTicker(longJobInterval)
-	defer ticker.Stop()
-	for last := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for last := time.Now(); tick.Sleep(ctx, longJobInterval); {
 		elapsed, before := time.Since(last), jobs
 		last, jobs = time.Now(), map[*run]longJob{}
 		others := -allCPU
-		allCPU = time.Duration(rt.cfg.Ceiling.CPUMicros()) * time.Microsecond
+		allCPU = rt.cfg.Ceiling.CPUTime()
 		others += allCPU
 		var known []*run
 		for _, s := range rt.list() {
@@ -51,7 +45,7 @@ func (rt *Runtime) watchLongJobs(ctx context.Context) {
 			}
 			was, seen := before[r]
 			job := longJob{
-				cpu:    time.Duration(r.jail.Cgroup().CPUMicros()) * time.Microsecond,
+				cpu:    r.jail.Cgroup().CPUTime(),
 				wanted: r.runnable(min(int(s.limits.Cpus), runtime.NumCPU())), turnEnds: was.turnEnds,
 			}
 			if jobs[r] = job; seen {

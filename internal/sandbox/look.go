@@ -17,9 +17,10 @@ import (
 
 // A seenThread is as it was at the last look.
 type seenThread struct {
-	wait    stall.Wait
-	process int
-	session uint32
+	// slept is the last wait that was not Runnable.
+	wait, slept stall.Wait
+	process     int
+	session     uint32
 	// runs counts the times that it has been given a core, and ran is how long it has had one.
 	runs int
 	ran  time.Duration
@@ -39,7 +40,7 @@ type threadWatch struct {
 
 // look brings w up to date. A thread that has not run is as it was, so a sandbox that sleeps costs one read.
 func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.Look {
-	look, used := stall.Look{Elapsed: elapsed}, time.Duration(r.jail.Cgroup().CPUMicros())*time.Microsecond
+	look, used := stall.Look{Elapsed: elapsed}, r.jail.Cgroup().CPUTime()
 	if look.Used = max(used-w.used, 0); look.Used == 0 && !w.awake {
 		return look
 	}
@@ -49,7 +50,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 	cores := coreUse{}
 	for _, id := range r.jail.Cgroup().ThreadIDs() {
 		was := w.threads[id]
-		t, delayed, alive := lookAtThread(id, was, now, elapsed)
+		t, delayed, alive := r.lookAtThread(id, was, now, elapsed)
 		if !alive {
 			continue
 		}
@@ -106,7 +107,7 @@ func (c coreUse) delayedByOthers(elapsed, unseen time.Duration, scale float64, l
 }
 
 // lookAtThread also returns how long the thread has waited for a core since it was as given.
-func lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) (t seenThread, delayed time.Duration, alive bool) {
+func (r *run) lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) (t seenThread, delayed time.Duration, alive bool) {
 	var delay time.Duration
 	t = was
 	counts, _ := tracee.ReadFile(id, "schedstat") // one that has ended has none
@@ -116,7 +117,13 @@ func lookAtThread(id int, was seenThread, now time.Time, elapsed time.Duration) 
 	moved := was.since.IsZero() || t.runs != was.runs || t.ran != was.ran
 	if moved || was.wait != stall.Asleep {
 		status, _ := tracee.ReadFields(id, "status")
-		t.wait, t.process, t.session = stall.WaitOf(id, status), int(status.Uint("Tgid", 10)), stall.SessionOf(status)
+		t.wait, t.process, t.session = stall.WaitAgain(id, status, was.slept), int(status.Uint("Tgid", 10)), stall.SessionOf(status)
+		if t.wait != stall.Runnable {
+			t.slept = t.wait
+		}
+		if t.wait == stall.Asleep {
+			r.processes.NoteStatus(id, status)
+		}
 	}
 	if moved || t.wait != was.wait {
 		t.since = now

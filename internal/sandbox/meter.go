@@ -28,6 +28,13 @@ type reading struct {
 	waitingSince time.Time
 	run          *run
 	threads      threadWatch
+	callTime     stall.CallTime
+	// overdue says that it has been found to run while it rested.
+	overdue bool
+	// rest is a Rest. It changes under Sandbox.mu, which also guards activeAt: when it was last activated.
+	rest     atomic.Uint64
+	activeAt time.Time
+	freed    atomic.Bool
 	// lastRan is for Activity, and counts from Runtime.began.
 	lastRan atomic.Int64
 	// hindered is for Activity too.
@@ -51,26 +58,27 @@ func (rt *Runtime) Health() *health.Monitor { return rt.health }
 func (rt *Runtime) meter(ctx context.Context) {
 	var all waiters
 	var standstills int
+	set := newActiveSet(rt)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-rt.health.Ticks():
 		}
-		sandboxes := rt.list()
 		if count := rt.stalls.Standstills(); count != standstills {
 			standstills = count
-			for _, s := range sandboxes {
+			for _, s := range rt.list() {
 				s.jobs.reviewStandstill()
 			}
 		}
 		var next waiters
-		for _, s := range sandboxes {
-			if status := rt.health.Status(); s.reading.isDueForALook(status) {
-				s.reading.measure(status, all)
+		set.update(rt.health.Status())
+		for _, g := range set.active {
+			if status := rt.health.Status(); g.isDueForALook(status) {
+				set.seen += g.measure(status, all)
 			}
-			next.store += s.reading.look.Loading()
-			next.disk += s.reading.look.Writing()
+			next.store += g.look.Loading()
+			next.disk += g.look.Writing()
 		}
 		all = next
 	}
@@ -81,33 +89,46 @@ func (g *reading) isDueForALook(status *health.Status) bool {
 	if elapsed < time.Duration(len(g.threads.threads))*threadInterval {
 		return false
 	}
-	// A disk is often slow for a moment, and costs a job nothing until that has lasted.
-	troubled := status.Outage.Reason != "" || status.Store.Slow
-	return elapsed >= stall.JobInterval || troubled || g.look.Waiting() > 0 || g.sandbox.stalls.Charging()
+	// Other waits, as those of a capture, count only while the host is troubled.
+	waits := g.look.Waiting() > g.look.Threads[stall.ForOther]
+	return elapsed >= stall.JobInterval || g.overdue || isTroubled(status) || waits || g.sandbox.stalls.Charging()
 }
 
-// measure looks at the sandbox, and charges it for the time since the last look.
-func (g *reading) measure(status *health.Status, all waiters) {
+// isTroubled leaves out a slow disk. It is often slow for a moment, and costs a job nothing until that has lasted.
+func isTroubled(status *health.Status) bool { return status.Outage.Reason != "" || status.Store.Slow }
+
+// measure looks at the sandbox, and charges it for the time since the last look. It returns the CPU time used since then,
+// if that look was of the same run.
+func (g *reading) measure(status *health.Status, all waiters) (used time.Duration) {
 	s := g.sandbox
 	r, now := s.current(), time.Now()
 	since, conditions := g.at, status.Since(g.status)
 	conditions.Store.Waiting, conditions.Disk.Waiting = all.store, all.disk
-	if r != g.run {
+	conditions.FileHeld = s.rt.cfg.Files.HoldsAFile()
+	same := r == g.run
+	if !same {
 		g.run, g.threads = r, threadWatch{}
 	}
 	look := stall.Look{Elapsed: now.Sub(since)}
 	if r != nil {
 		look = g.threads.look(r, now, look.Elapsed)
+		if d := s.Disks.current(); look.Threads[stall.ForDisk] > 0 && d != nil && d.HasClones() { // whose blocks may be in the store
+			look.Threads[stall.ForPage], look.Threads[stall.ForDisk] = look.Writing(), 0
+		}
 		look.CPUs = min(int(s.limits.Cpus), runtime.NumCPU())
 		if r.jail.Priority() == jail.Throttled { // by its own doing
 			look.Delayed = 0
 		}
+		look.Ordinary = g.callTime.Ordinary(look, r.processes.Calls())
 	}
 	look.Restoring = s.launcher.restoring()
 	if g.look.Waiting() == 0 && !g.look.Restoring {
 		g.waitingSince = since
 	}
-	g.at, g.status, g.look = now, status, look
+	g.at, g.status, g.look, g.overdue = now, status, look, false
+	if same {
+		used = look.Used
+	}
 	if look.Used > 0 {
 		g.lastRan.Store(int64(time.Since(s.rt.began)))
 		s.Disks.measurePeak()
@@ -126,12 +147,13 @@ func (g *reading) measure(status *health.Status, all waiters) {
 		began := later(g.waitingSince, status.Outage.Since)
 		s.stalls.Await(status.Outage, began, status.At)
 		s.commands.MarkHeldUp(began, sessionsOf(waiting))
-		return
+		return used
 	}
 	s.stalls.Charge(since, verdict)
 	if verdict.Late > 0 {
 		s.commands.NoteLate(waiting)
 	}
+	return used
 }
 
 func sessionsOf(threads []command.Thread) (sessions []uint32) {

@@ -78,6 +78,7 @@ func (p *parking) offloadRun(ctx context.Context, r *run) error {
 	}
 	defer done()
 	defer r.limiter.LookSoon()
+	defer s.reading.activate()
 	defer r.jail.KeepThawed()()
 	defer s.stalls.Begin(stall.Pause, "its sandbox's memory is being offloaded")()
 	err = s.contain(func() error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 // The kernel kills a process at the ceiling's hard limit, at any limit above it, and when the machine is out of memory.
@@ -57,14 +58,7 @@ func (rt *Runtime) watchKills(ctx context.Context) {
 	overruns := rt.overruns.Count()
 	kills := cgroup.MachineKills()
 	var lastOverrun, lastKill time.Time
-	ticker := time.NewTicker(killsInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for tick.Sleep(ctx, killsInterval) {
 		if n := rt.overruns.Count(); n != overruns {
 			overruns = n
 			if time.Since(lastOverrun) > cgroup.KillDelay {

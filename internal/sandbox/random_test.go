@@ -12,6 +12,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/cache"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 //go:embed testdata/random_pages.c testdata/random_pool.c
@@ -27,7 +28,7 @@ const commandsMiB = 8
 
 // Programs check their memory while all that a host does to it is done, or given up, at random moments.
 func TestRandomMemory(t *testing.T) {
-	y, end := newYard(t), time.Now().Add(*randomFor)
+	y, end := newYard(t).another(t, 6<<30, Config{TryEveryCapture: true}), time.Now().Add(*randomFor)
 	moves, poolMiB := 12, []uint64{48, 96}
 	if *randomFor > 0 {
 		moves, poolMiB = 60, []uint64{48, 96, 256, 448}
@@ -68,7 +69,7 @@ func (w *memoryWalk) run(t *testing.T, moves int) {
 			t.Logf("with a limit of %d MiB, after %v", w.spec.GetLimits().GetMemoryMb(), history)
 		}
 	}()
-	all := strings.Fields("pause park snapshot snapshot fork fork sibling offload offload offload offload cut-snapshot cut-snapshot cut-offload cut-park evict")
+	all := strings.Fields("pause park snapshot snapshot fork fork sibling offload offload offload offload cut-snapshot cut-snapshot cut-offload cut-park evict slow-offload slow-offload")
 	w.goesOn()
 	for range moves {
 		time.Sleep(time.Duration(w.random.IntN(1<<w.random.IntN(10))) * time.Millisecond)
@@ -101,6 +102,7 @@ func (w *memoryWalk) take(move string) {
 	case "park":
 		check(t, w.Park(t.Context()))
 	case "offload":
+		y.SpareCores(w.random.IntN(2) == 0)
 		check(t, w.OffloadNow(t.Context()))
 	case "snapshot", "fork", "sibling":
 		c, err := w.Snapshot(t.Context())
@@ -126,6 +128,10 @@ func (w *memoryWalk) take(move string) {
 		}
 	case "cut-offload":
 		_ = w.OffloadNow(short) // it may or may not be in time
+	case "slow-offload": // its pages stay in the backlog during the next moves
+		y.LimitUnwritten(1 << 30)
+		holdWrites(time.Duration(w.random.IntN(1000)) * time.Millisecond)
+		check(t, w.OffloadNow(t.Context()))
 	case "cut-park":
 		_ = w.Park(short) // likewise
 	case "evict":
@@ -133,5 +139,16 @@ func (w *memoryWalk) take(move string) {
 			freed, _ = y.pager.Evict(1, time.Now())
 		}
 		check(t, y.env.Chunks.Evict(cache.Eviction{}))
+	}
+}
+
+// holdWrites takes the turns at the disk that are free, and gives them back after a while.
+func holdWrites(d time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Millisecond)
+	defer cancel()
+	for ctx.Err() == nil {
+		if done, err := pagecache.Writing(ctx); err == nil {
+			time.AfterFunc(d, done)
+		}
 	}
 }

@@ -58,6 +58,7 @@ func (l *launcher) retire(r *run) {
 	used := r.jail.Cgroup().CPUMicros()
 	s.mu.Lock()
 	s.run = nil
+	s.reading.activateLocked()
 	s.moveLocked(retired)
 	s.Resources.cpuMicros += used
 	s.mu.Unlock()

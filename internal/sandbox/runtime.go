@@ -7,7 +7,7 @@
 //   - Whatever changes a sandbox from outside holds its gate, and a capture
 //     holds the gate alone. So a call's effect and its idempotency key are in a
 //     snapshot together or not at all.
-//   - A capture is restored once, on trial, before it is given out and before anything is taken from its processes (trial.go).
+//   - A capture, or one of its shape, is restored on trial before it is given out and before anything is taken from its processes (trial.go).
 //   - A sandbox is killed before its pipes or its files are taken away.
 //
 // Lock order: parking.waking, Sandbox.gate, Resources.holding, jobs.reviewing, command.Table.mu, Sandbox.mu, Runtime.mu.
@@ -46,6 +46,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/chunk"
@@ -58,6 +59,8 @@ type Config struct {
 	Dir string
 	// Ceiling is the group that all sandboxes run beneath. Set its limit, and read it, first: the Runtime raises it.
 	Ceiling *cgroup.Group
+	// PlaceImageServer is as in disk.Config.
+	PlaceImageServer func(pid int) error
 	// Files serves snapshots. The Runtime consumes its Failures.
 	Files   *lazyfs.Client
 	Chunks  *cache.Cache
@@ -91,6 +94,9 @@ type Config struct {
 	AllowServices []netip.AddrPort
 	// Fenced, if set, reports whether the host has lost the right to run sandboxes. No byte leaves them while it has.
 	Fenced func() bool
+	// TryEveryCapture restores even the captures of a known shape on trial. It is off, as it doubles the CPU time of a small sandbox's pause.
+	// Turn it on to check that shapes leave nothing out, as the long tests do. See journal/shapes.md.
+	TryEveryCapture bool
 	// Level, if set, returns the cluster's level, for the sandboxes that start from then on. Otherwise that is level.Top.
 	Level func() level.Level
 }
@@ -109,6 +115,8 @@ type Runtime struct {
 	stalls   *stall.Tracker
 	health   *health.Monitor
 	grown    hostGrowth
+	arrivals arrivals
+	shapes   knownShapes
 	// trialBytes is the memory that trials have claimed.
 	trialBytes atomic.Int64
 	// capacity is for LimitMemory, and frozen for Frozen in nanoseconds.
@@ -169,6 +177,8 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		return nil, err
 	}
 	disks, err := disk.NewPool(disk.Config{
+		PlaceImageServer: cfg.PlaceImageServer,
+
 		Dir: filepath.Join(cfg.Dir, "disks"), Files: cfg.Files, Chunks: cfg.Chunks, Scratch: cfg.Scratch, Warm: max(min(ready, 16), ready/2, 1),
 	})
 	if err != nil {
@@ -176,6 +186,9 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	}
 	cfg.Files.OnCopyUp(func(up lazyfs.CopyUp, answer func(unix.Errno)) { process.ServeCopyUp(process.CopyUp(up), answer) })
 	cfg.Files.OnFill(process.ServeFill)
+	if disks.FillsTemporaries() {
+		cfg.Files.OnTemporaryFill(process.ServeTemporaryFill)
+	}
 	cfg.Files.OnUsage(usageText)
 	limit := cfg.Ceiling.Ceiling()
 	overruns, err := cfg.Ceiling.AllowOverrun(slack(limit))
@@ -186,7 +199,8 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 	background, stop := context.WithCancel(context.Background())
 	rt := &Runtime{cfg: cfg, jails: jails, disks: disks, overruns: overruns, stop: stop, sandboxes: map[*Sandbox]struct{}{}}
 	rt.stalls = stall.NewTracker()
-	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Disk: cfg.Disk, Store: cfg.Store})
+	rt.health = health.NewMonitor(health.Config{Files: cfg.Files, Chunks: cfg.Chunks, Fenced: cfg.Fenced, Idle: rt.Idle, Disk: cfg.Disk, Store: cfg.Store})
+	cfg.Disk.Include(disks.Knock)
 	rt.files = files.NewHost(cfg.StreamMemory)
 	rt.services = rt.newServiceHost()
 	rt.commands = command.NewHost(cfg.Ceiling, cfg.StreamMemory, cfg.Dir, cfg.AdmitCapture)
@@ -254,11 +268,14 @@ func (rt *Runtime) add(s *Sandbox) error {
 		return ErrClosed
 	}
 	rt.sandboxes[s] = struct{}{}
+	rt.arrivals.add(&s.reading)
 	rt.work.Add(1)
 	return nil
 }
 
 func (rt *Runtime) remove(s *Sandbox) {
+	s.reading.freed.Store(true)
+	s.reading.activate() // so that the meter lets go of it
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	delete(rt.sandboxes, s)
@@ -293,7 +310,7 @@ func (rt *Runtime) WaitForStore() { rt.waitsForStore.Store(true) }
 func (rt *Runtime) failOwner(f lazyfs.Failure) {
 	owner := jail.FirstIDOf(f.PID)
 	for _, s := range rt.list() {
-		if s.Disks.awaits(owner, f.Paths) {
+		if d := s.Disks.current(); s.Disks.awaits(owner, f.Paths) || d != nil && d.IsReader(f.PID) {
 			s.giveUpReading(f.Err, s.end)
 		}
 	}
@@ -349,15 +366,8 @@ func (rt *Runtime) failedReads(ctx context.Context) (int64, error) {
 const threadsInterval = 100 * time.Millisecond
 
 func (rt *Runtime) watchThreads(ctx context.Context) {
-	ticker := time.NewTicker(threadsInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if !rt.commands.Crowded() {
+	for tick.Sleep(ctx, threadsInterval) {
+		if rt.Idle() || !rt.commands.Crowded() {
 			continue
 		}
 		for _, s := range rt.list() {

@@ -122,6 +122,7 @@ func (s *Sandbox) acquire(ctx context.Context, weight int64) error {
 		s.gate.Release(weight)
 		return err
 	}
+	s.reading.activate()
 	return nil
 }
 
@@ -140,6 +141,7 @@ func (s *Sandbox) call(ctx context.Context, f func(context.Context) error) error
 func (s *Sandbox) beginCall() (end func()) {
 	s.mu.Lock()
 	s.calls++
+	s.reading.activateLocked()
 	background, r := slices.Clone(s.background), s.run
 	s.mu.Unlock()
 	if r != nil {
@@ -151,6 +153,7 @@ func (s *Sandbox) beginCall() (end func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.calls--
+		s.reading.activateLocked()
 		s.idleSince = time.Now()
 	}
 }
@@ -275,6 +278,9 @@ func (s *Sandbox) end(reason error) {
 func (s *Sandbox) free() {
 	defer panics.Recover(func(error) {}) // it has ended already
 	defer s.rt.remove(s)
+	if d := s.Disks.current(); d != nil {
+		d.GiveUpClones()
+	}
 	_ = s.gate.Acquire(context.Background(), wholeGate) // fails only with its context
 	defer s.gate.Release(wholeGate)
 	s.mu.Lock()

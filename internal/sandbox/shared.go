@@ -38,12 +38,21 @@ func (rt *Runtime) readAheadRoom() uint64 {
 	return upTo - min(upTo, rt.pager.CopiedBytes())
 }
 
-// RationReturns says how much offloaded memory may begin to come back before the next call.
-func (rt *Runtime) RationReturns(bytes uint64) { rt.pager.Ration(bytes) }
+// SpareCores has offloads leave their pages uncompressed, for as long as the disk keeps up.
+func (rt *Runtime) SpareCores(on bool) { rt.pager.SpareCores(on) }
+
+// LimitUnwritten says how much memory offloaded pages may take while they wait for the disk.
+func (rt *Runtime) LimitUnwritten(bytes uint64) { rt.pager.LimitUnwritten(bytes) }
+
+// UnwrittenBytes returns how much they take. It is charged to this process.
+func (rt *Runtime) UnwrittenBytes() uint64 { return rt.pager.UnwrittenBytes() }
 
 // noteUse tells the pager when each sandbox was last in a call, since pages that are mapped cause no faults.
 func (rt *Runtime) noteUse() {
 	for _, s := range rt.list() {
+		if s.Rest() != 0 {
+			continue
+		}
 		if r := s.current(); r != nil {
 			r.memory.Touch(s.IdleSince())
 		}

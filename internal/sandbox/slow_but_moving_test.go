@@ -39,7 +39,7 @@ func TestAPauseWaitsForAFirstWriteThatMoves(t *testing.T) {
 	y := newYard(t)
 	y.silence = 4 * time.Second
 	parent := y.create(t, nil)
-	parent.sh("head -c 300M /dev/urandom >/large")
+	parent.sh("head -c 300M /dev/urandom >/large" + uncloned)
 	b := y.start(t, parent.snapshot(), Options{})
 	b.must(&api.ExecRequest{Target: key("k"), Script: "exec 3</large; : >/ready; read; echo >>/large", KeepStdin: true, Background: true})
 	b.sh("until [ -e /ready ]; do sleep 0.02; done")

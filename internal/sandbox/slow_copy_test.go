@@ -16,6 +16,9 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
+// uncloned gives a file of 300 MiB too many holes for a clone, and too few for the host to copy it.
+const uncloned = "; truncate -s 400M /large"
+
 // dripFiles lets the file server run only until b's disk has grown, again and again until the given time has passed.
 func (y *yard) dripFiles(b box, d time.Duration) {
 	defer func() { _ = unix.Kill(y.env.ServerPID, unix.SIGCONT) }() // it is our child
@@ -61,7 +64,7 @@ func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := y.create(t, nil)
-			b.sh("yes " + name + " | head -c 300M >/large")
+			b.sh("yes " + name + " | head -c 300M >/large" + uncloned)
 			b = b.move(y)
 			b.sh("echo warm")
 			pauseMeanwhile(t, y, b, write)
@@ -69,7 +72,7 @@ func TestAPauseWaitsForACopyThatMoves(t *testing.T) {
 	}
 	t.Run("OfAWake", func(t *testing.T) {
 		b := y.create(t, nil)
-		b.sh("yes | head -c 300M >/large")
+		b.sh("yes | head -c 300M >/large" + uncloned)
 		b = b.move(y)
 		// A restore copies up a file that has a writer, which this one gets from outside.
 		b.sh("touch /held; sleep 1000 3>>/held >/dev/null 2>&1 & until [ -e /proc/$!/fd/3 ]; do :; done")

@@ -114,13 +114,13 @@ func (cs *captures) takeSnapshot(ctx context.Context, sink *pack.ScratchWriter) 
 	return outlast(ctx, asked, func() (*Capture, error) { return cs.stopRun(ctx, r, sink, forPark) })
 }
 
-func (cs *captures) snapshotRun(ctx context.Context, r *run, sink pack.Sink) (*Capture, error) {
+func (cs *captures) snapshotRun(ctx context.Context, r *run, sink *pack.ScratchWriter) (*Capture, error) {
 	f, err := cs.freeze(ctx, r, sink, false)
 	if err != nil {
 		return nil, err
 	}
 	defer f.thaw()
-	if err := f.readAll(ctx, false, process.CaptureOptions{RunsOn: true}); err != nil {
+	if err := f.readAll(ctx, false, process.CaptureOptions{RunsOn: true, LaterSink: sink.Staging()}); err != nil {
 		return nil, err
 	}
 	return f.endSnapshot(ctx)

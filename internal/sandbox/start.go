@@ -171,7 +171,7 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 	s.clock.start(state, s.level, opts.FromImage)
 	s.Resources.inheritedCPUMicros = state.CpuUs
 	s.grown = ownGrowth{host: &rt.grown}
-	s.reading = reading{sandbox: s, at: time.Now(), status: rt.health.Status()}
+	s.reading = reading{sandbox: s, at: time.Now(), activeAt: time.Now(), status: rt.health.Status()}
 	return s
 }
 
@@ -181,6 +181,8 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	options := process.RestoreOptions{Occasion: process.Resuming, WorkingSet: manifest.WorkingSet, CapturedAt: time.Duration(state.MonotonicNs)}
 	if child {
 		options.Occasion = process.Forking
+	} else {
+		options.WasActive = !s.trial && state.Commands.RanSince(state.MonotonicNs-int64(activeWithin))
 	}
 	if !s.trial {
 		options.Fetched, s.hints.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)

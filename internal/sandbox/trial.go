@@ -12,12 +12,14 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/panics"
+	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// No list of checks at a capture is ever complete, so each is restored once before anybody relies on it (rule 10). The trial
-// is an ordinary Start with the same limits, and so has a jail, ids and a disk of its own. It has no commands, has a network
+// No list of checks at a capture is ever complete, so each is restored once before anybody relies on it, unless one of the
+// same shape has been (rule 10, known_shapes.go). The trial is an ordinary Start with the same limits, and so has a jail, ids
+// and a disk of its own. It has no commands, has a network
 // only for a rollback, and is killed before any of the programs' code runs. Only a failure that lies in the state refuses the capture.
 // After any other, and where waiting for room could lose the state, the capture goes ahead untried and says so. See journal/trial-restore.md.
 
@@ -26,6 +28,7 @@ type Trial string
 
 // The outcomes of a trial.
 const (
+	// Restored is also that of a capture whose shape has been restored.
 	Restored Trial = "restored"
 	refused  Trial = "refused"
 	// The others leave a capture untried.
@@ -67,10 +70,11 @@ const (
 )
 
 var (
-	errRebuilt = api.Errorf(api.Unavailable, "it was restored only on trial")
+	errRebuilt    = api.Errorf(api.Unavailable, "it was restored only on trial")
+	errKnownShape = errors.New("a capture of its shape has been restored")
 
 	trialCounts = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "forkyard_trial_restores_total", Help: "Captures that were restored on trial, were refused for failing that, or went untried, and why.",
+		Name: "forkyard_trial_restores_total", Help: "Captures that were restored on trial, had the shape of one that was, were refused for failing that, or went untried, and why.",
 	}, []string{"outcome"})
 )
 
@@ -138,14 +142,17 @@ func (t *trials) outline(ctx context.Context, at instant) (_ *Capture, err error
 // verdict counts a trial that has ended with err, and returns an error if its capture must fail.
 func (t *trials) verdict(ctx context.Context, err error) (outcome Trial, refusal error) {
 	s := t.sandbox
-	switch kind := api.KindOf(err); {
+	switch {
+	case errors.Is(err, errKnownShape):
+		trialCounts.WithLabelValues("known_shape").Inc()
+		return Restored, nil
 	case errors.Is(err, errRebuilt):
 		outcome = Restored
 	case ctx.Err() != nil:
 		return "", ctx.Err()
 	case errors.Is(err, errNoRoom):
 		outcome = NoRoom
-	case kind == api.Incompatible || kind == api.LimitExceeded:
+	case isRefusal(err):
 		outcome, refusal = refused, api.Errorf(api.Uncapturable, "a restore of it failed on trial: %s", api.FailureOf(err).Message)
 		slog.Warn("a capture is refused, as it does not restore", "sandbox", s.id, "error", err)
 	default:
@@ -158,7 +165,19 @@ func (t *trials) verdict(ctx context.Context, err error) (outcome Trial, refusal
 
 func (t *trials) restore(ctx context.Context, c *Capture, kind trialKind) error {
 	s := t.sandbox
-	return s.rt.restoreOnTrial(ctx, c, &api.Spec{Limits: s.limits}, kind, s.watchdog.noteProgress)
+	try := func() error {
+		return s.rt.restoreOnTrial(ctx, c, &api.Spec{Limits: s.limits}, kind, s.watchdog.noteProgress)
+	}
+	occasion, patience := process.Resuming, trialQueue
+	if kind == forSnapshot {
+		occasion, patience = process.Forking, 0 // its upload waits until the trial has begun
+	}
+	shape, err := s.rt.shapeOf(ctx, c, s.limits, occasion)
+	if err != nil {
+		slog.Debug("a capture has no shape", "sandbox", s.id, "why", err)
+		return try()
+	}
+	return s.rt.shapes.once(ctx, shape, patience, s.rt.cfg.TryEveryCapture, try)
 }
 
 // restoreOnTrial returns errRebuilt if all went well. It does not wait for a trial that has been called off: a thread that

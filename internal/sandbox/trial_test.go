@@ -137,8 +137,9 @@ var trialTests = map[string]func(*testing.T, *yard){
 		b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 100, DiskMb: 64, Processes: 8}})
 		b.sh("mkdir /watched")
 		// It has over half of each limit, and all that a restore makes anew would show in the directory.
+		// It has no timer, or a slow snapshot would park it, and the wake is a real restore.
 		b.serve(`
-import ctypes, fcntl, os, select, socket, threading, time
+import ctypes, fcntl, os, select, socket, threading
 libc = ctypes.CDLL(None)
 memory = os.memfd_create("large")
 os.posix_fallocate(memory, 0, 55 << 20)
@@ -152,7 +153,7 @@ for file in locked:
 listeners = [socket.create_server(("", 8000)), socket.socket(socket.AF_UNIX)]
 listeners[1].bind("/watched/socket")
 for _ in range(3):
-    threading.Thread(target=time.sleep, args=(1000,)).start()
+    threading.Thread(target=threading.Event().wait).start()
 changes = libc.inotify_init()
 libc.inotify_add_watch(changes, b"/watched", 0x3ce)
 `)

@@ -112,6 +112,7 @@ func (p *parking) countWake(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.wakes += n
+	s.reading.activateLocked()
 }
 
 // Parked reports whether the sandbox has no processes for now.

@@ -9,7 +9,8 @@ import (
 // workerPool has four forked workers, which share 24 MiB with their parent. Each runs the lines that ask is given.
 const workerPool = `exec python3 -c '
 import hashlib, multiprocessing, os, time
-shared, own = os.urandom(24 << 20), []
+shared, own = bytearray(24 << 20), []
+for at in range(0, len(shared), 1 << 20): shared[at:at + (1 << 20)] = os.urandom(1 << 20)
 def work(pipe):
     while True: exec(pipe.recv()); pipe.send(1)
 pipes = []
@@ -40,6 +41,29 @@ func testWorkersOwnPagesCount(t *testing.T, y *yard) {
 				b = interlude(b, y)
 			}
 			b.tell(grow + "; [(ask(\"pass\"), time.sleep(0.1)) for _ in range(200)]")
+			equal(t, b.sh("timeout 60 cat /out"), "killed\n")
+		})
+	}
+}
+
+// US-7. Four workers overwrite the heap that they shared with their parent, which makes five copies of it.
+func testAParentsHeapCountsBesideItsWorkers(t *testing.T, y *yard) {
+	const overwrite = `ask("for at in range(0, len(shared), 4096): shared[at:at + 4096] = os.urandom(4096)")`
+	for name, interlude := range interludes {
+		t.Run(name, func(t *testing.T) {
+			b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 168}})
+			b.sh("mkfifo /in /out")
+			b.must(&api.ExecRequest{Target: key("python"), Script: workerPool, Background: true})
+			b.tell("pass")
+			equal(t, b.sh("cat /out"), "all live\n")
+			b = interludes["a pause"](b, y)
+			b.tell(overwrite)
+			equal(t, b.sh("cat /out"), "all live\n")
+			b = interlude(b, y)
+			b.tell("pass")
+			equal(t, b.sh("cat /out"), "all live\n")
+			// With the interpreters, that is about 140 MiB. This much more fits only if a copy is not counted.
+			b.tell(`ask("own.append(b'x' * (10 << 20))"); [(ask("pass"), time.sleep(0.1)) for _ in range(200)]`)
 			equal(t, b.sh("timeout 60 cat /out"), "killed\n")
 		})
 	}

@@ -23,10 +23,11 @@ const (
 	// maxHintedMemory bounds the whole, since forked processes have data at the same addresses.
 	maxHintedMemory = 8 << 20
 	// Nobody waits for hints for longer than hintTimeout, but a slow fetch goes on.
-	hintTimeout  = time.Second
+	hintTimeout = time.Second
+	// fetchTimeout ends such a fetch, and a family's wait for its memory to load.
 	fetchTimeout = time.Minute
-	// A family waits no longer than this for its memory to load.
-	warmTimeout = time.Minute
+	// A sandbox counts as in use if a command ran this shortly before its capture. A long pause takes half of that to reach its last sandbox.
+	activeWithin = 30 * time.Second
 	// Reads of less than leastCluster, with no other this near and data all around, were random ones in something large.
 	neighbourhood = 256 << 10
 	leastCluster  = 4 * snapshot.SlotSize
@@ -81,10 +82,10 @@ func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *pro
 	return fetched
 }
 
-// AwaitWarm loads the shared memory that the sandbox is known to use all over, and waits a while for that.
+// AwaitWarm loads the shared memory that the sandbox is known to use all over, fetches its own pages if it was in use, and waits a while for that.
 func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	defer phase.Enter(ctx, phase.Fetch)()
-	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	// Under the gate, since a run that is being launched is not whole yet.
 	if s.acquire(ctx, 1) != nil {
@@ -95,12 +96,13 @@ func (s *Sandbox) AwaitWarm(ctx context.Context) {
 	if r != nil {
 		defer panics.Recover(s.loseTo)
 		r.processes.LoadShared(ctx)
+		r.processes.FetchOwn(ctx, s.rt.cfg.Chunks)
 	}
 }
 
 // LoadUsualFiles loads the small files that the sandbox and its relatives usually read, and waits a while for that.
 func (s *Sandbox) LoadUsualFiles(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, warmTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	if d := s.Disks.current(); d != nil {
 		defer panics.Recover(s.loseTo)

@@ -368,6 +368,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A client's own repeat swallows a read's `Interrupted`](repeat-swallows-interrupted.md)
 - [A repeated fork queues behind itself](repeated-fork-queues.md)
 - [A repeated rollback hides a later loss](repeated-rollback-hides-a-loss.md)
+- [A replay lets a later call overtake a cancelled command](replay-overtakes-a-cancelled-command.md)
 - [A host that missed one reply of etcd ended all its sandboxes](reply-lost-before-a-compaction.md)
 - [A service's request that is sent again uses up the program's own timer](resent-request-uses-up-a-timer.md)
 - [A capture drops a connection that was reset before it was accepted](reset-before-accept.md)
@@ -395,6 +396,7 @@ One file for each: its ids, how it showed, its cause, its fix, its test and its 
 - [A salvage dropped the mark of a job that a fault had harmed](salvage-drops-marks.md)
 - [Keyed commands ran again on salvaged files](salvage-forgets-keys.md)
 - [A salvage was given up at the first obstacle](salvage-given-up-too-soon.md)
+- [A clone whose blocks have been shifted cannot be salvaged](salvage-of-a-shifted-clone.md)
 - [After a salvage, `upload` follows the sandbox's own links](salvage-trusts-links.md)
 - [A saved image was imported as a root file system](saved-image-as-a-root.md)
 - [Damaged scratch ends a sandbox whose memory is in the store too](saved-memory-is-read-from-scratch.md)

@@ -60,3 +60,14 @@ and the first listing of each path are `Interrupted`.
 
 Marks still name sessions. With one count, a command that has reported its own fault would have the next one report it again.
 `TestFaultsThatJobsMeet/Marks/InterruptTheFirstFileCallOfEachKindForEachPath` replaces the test of the old rule, and the four marked cases pass.
+
+## Stolen time looked like a run
+CI met this on a machine that lost 40% of its cores' time. After a standstill of 15 s, a sandbox with no job was marked, in 12 runs of 12.
+A thread's last run is read from the scheduler's clock, which stops while time is stolen. So init seemed to have run 4 s into the standstill.
+Init is now also asked exactly: one that sleeps, and has sent nothing, has reaped nothing. A program's thread has not run if it has blocked no more often than when the meter,
+or a check for idleness, saw it asleep before the standstill. One that fell asleep after the last look has only the clock, which errs towards `Interrupted`.
+So `TestADaemonThatStoodStillMarksWhatRanMeanwhile` still fails on such a machine. A cure needs each core's clock, or the sandbox's CPU time, as of the last beat.
+
+The same clock hid a timer. The watch worked out anew at each look when a sleep had begun, so with 40% stolen a `sleep 2` still seemed to have 0.8 s left
+when it ended, and never came within the 0.3 s that count. The watch now keeps its first result for each sleep.
+A sleep that is older than the watch is still late by what was stolen before the first look.

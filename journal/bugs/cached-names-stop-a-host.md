@@ -13,7 +13,7 @@ park or a sandbox, and the kernel frees them only at the hard limit, which the g
   as a dirty inode cannot go. Then come the groups of sandboxes with over 4 MiB, and the spare groups of parked and destroyed ones.
 - If over a quarter of the capacity is left, or memory is spent and has been for a turn or by one sandbox alone, the whole ceiling is reclaimed. Only that reaches what removed groups left.
 - The kernel's other memory looks the same, so a reclaim that is not followed by growth is repeated ever more seldom.
-- A closed jail's group that still has 8 MiB after a second is reclaimed whether or not memory is short.
+- A closed jail's group that still has 8 MiB after a second is reclaimed whether or not memory is short, [unless it has more page cache than that](../real-tasks.md).
 
 **Test.** `TestFileNamesDoNotFillAHost` (test/e2e) and `TestNamesDoNotOutliveTheirSandbox` (sandbox), which both failed without the fix, and the policy's script `names`.
 

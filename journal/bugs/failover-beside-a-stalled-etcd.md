@@ -14,6 +14,21 @@ That count begins again whenever most hosts are late. The wait for the fence fol
 **One try.** A janitor counts at most a second of silence for each look, and at 0.9 s a transaction its looks are 1.4 s apart. Counting the whole gap, up to 2.5 s, took the second test from 21.9 s to 20.4, and left the first at 21.2.
 It also gives a host up sooner just when etcd is slow to take its renewals, so it was not kept. What remains is 12.7 s of terms, and transactions that must follow one another: the look, the mark, the look that sees it, and the fence's three.
 
+**It had become worse.** For a while the first control took 25.3 s and the second test 27.8, so the first test failed for another reason than its mark's, which only `make known` shows.
+A log of the janitor's transactions had the cause: its looks were 2.0 s apart and not 1.25, as a read for the clock of lives had joined their loop. That read now has a loop of its own (20.2 s).
+The fence had also gained a read of the members, which now runs beside its read of uploads (19.5 s). The tests are unchanged.
+
+**Elections do it too.** [A later check](../runs/check-of-e987220d.md) saw 22.2 s while two members of etcd failed in turn. Its record was not kept, so this cause is likely and not shown.
+On a fake clock we cut everybody off from etcd for a few seconds, soon after a host's death. Each gap does not count as silence, and then earns a grace of about its own length. The worst of 16 timings, from the death to the fence:
+
+| Gaps | none | one | two |
+|---|---|---|---|
+| of 2 s | 12.9 s | 15.9 | 19.0 |
+| of 3 s | 12.9 | 17.5 | 21.1 |
+| of 4 s | 12.9 | 23.1 | 31.2 |
+
+The grace stays. With the short lease it is what keeps an election from costing sound hosts their sandboxes.
+
 **Test.** Two in [stalled_etcd_test.go](../../internal/janitor/stalled_etcd_test.go) are **expected to fail**, under `make known`. They run a janitor on a fake clock, and count only as far as the fence. Neither comes near 32.9 s.
 
 | Test | Each transaction takes | Stall | Fenced after |

@@ -39,3 +39,19 @@ a freeze took 3 ms at the median, and renewals took 0.23 s at the median and 0.6
 That was not tried with the image on a disk, so it is open whether the tmpfs or later changes to the host are why.
 
 **Left.** `test_a_slow_disk_is_not_scored` freezes a volume that is on the machine's disk. etcd is not on that volume.
+
+## Saves leave dirty pages too
+Under larger bursts, 3 GB of dirty pages once made each sync take over 2 s, and every host of a `forkyard up` froze its sandboxes. [The long lease](../long-lease.md) outlasts such syncs.
+
+We counted dirty pages by directory, with `cachestat`, while three sandboxes of 64 MiB grew, were saved, and were forked on another host:
+
+| At most, in MiB | Scratch packs | The store's partial objects | Chunk cache |
+|---|---|---|---|
+| Growing; writing files | 0 | 0 | under 20 |
+| Snapshots | 175 | 49 | 14 |
+| Pauses | 192 | 29 | 19 |
+
+So all that a save captures is dirty until it is uploaded. Sandboxes' own file systems were not counted. That machine also had 2.8 GB of other programs' dirty pages while the cluster was idle, so the 3 GB may not have been ours.
+
+The commit "pack: where the store shares the host's disk, saves may be only so far ahead of it" bounds those packs at 512 MiB, and the next takes it out.
+It has a unit test, but neither its gain nor its cost was measured, and it makes a large pause write everything twice.

@@ -17,6 +17,14 @@ Hence one call at a time, no pledge for a call that will fail, and the report as
 
 **Still open.** The filter cannot see the lengths of `readv` and `writev`. `MAP_POPULATE` and `mlock` are not admitted either.
 
+| For `readv` and `writev` | |
+|---|---|
+| [Commands wait for their siblings' growth](../growth-waits.md) | Tried, and the test still loses sandboxes. Before any sibling is measured, six may start, and six times 300 MiB is already too much. It does not count the disk. |
+| A CPU quota as a brake | Recent kernels throttle only on the way back to the program. |
+| Report every such call | Each flush of musl's stdio would wait for the host, and could meet EC-2. |
+| A stub adds up the lengths, and announces a large call | Not built. It needs a jump before the call, which `pthread_cancel` cannot unwind (below). |
+| Register the buffer with `userfaultfd` when a freeze does not end | Not built, and the likeliest. It would also stop `MAP_POPULATE` and `mlock`, but no write. |
+
 **Test.** `test_siblings_that_each_read_a_large_file_in_one_call_take_turns`, which was an expected failure. Its form with `readv` still is.
 
 **Also found by that check.** EC-3, a wait for neighbours' memory that was scored, has EC-1's cure; its case was not run again.

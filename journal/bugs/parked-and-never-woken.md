@@ -25,4 +25,10 @@ That sandbox does wake: it is [another bug](backlog-crosses-at-a-restore.md), wh
 The capture judges each thread that it has stopped against an earlier look. If `sleep` exits after its shell has been stopped in `wait4`, only the shell is left to judge, and it seems to wait for ever.
 A park uses the same answer, so by reading it could leave such a job standing until the next call. 0.2.0 has the same code.
 The capture now also counts the threads that were asleep, and reports work if one is missing. With twelve such loops around `sleep 0.003` for 28 s, three went unsaved for 9 s before the change, and none after it.
-That was one run each, and the machine was busier in the first. No test forces this order yet.
+That was one run each, and the machine was busier in the first.
+
+**A second reading found three more of the kind,** each of them an event that comes after we have stopped the thread that it would have roused.
+The count left out a child that was stopped when it was killed. An alarm that fired during the freeze left a pending signal and no deadline, and a timerfd left only its ticks. In all three the sandbox seemed to wait for ever.
+The capture now looks for each thread by its id, and reports work for a signal that was not pending at the earlier look and for any timerfd with unread ticks.
+A sandbox that never reads such a timerfd is therefore not parked as idle.
+`TestAnExitAfterTheLookIsWork` and `TestATimerThatFiresInTheFreezeIsWork` (process) force the order. All four cases failed without the count, and three with it.

@@ -17,4 +17,7 @@ Capturing anew at each try was refused for room in four runs of five, so the cap
 **Limit.** Between a fence and the host's return, `resume(salvaged=True)` is `Invalid`, though a later one succeeds. Its message says so.
 `Unavailable` would keep callers waiting for ten minutes whenever the host has died for good, and the record does not name the host.
 
+**Open: a fence before the restart.** If a janitor fences the host before its next daemon has noted the salvage, the record has none, and the error says that the host did not keep the files. A caller who follows its advice gives up files that would have been salvaged.
+That is inferred from the code, and from one failure of `TestALargeFileIsCloned` in an emulated guest with a lease of 5 s. That test now stops the janitor meanwhile, so no test covers this race. Its comment blames the janitor for giving the sandbox up, but the salvage does go on after a fence.
+
 **Test.** `TestASalvageOutlastsACrashAndAShutdown`.

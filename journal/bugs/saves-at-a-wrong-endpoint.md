@@ -21,7 +21,7 @@ It costs a role one write for each endpoint and one read for each pair, once. Be
 |---|---|
 | OU-15: an endpoint comes to lead to a replica after the comparison | Each pack, mark and save's witness is looked for at one other endpoint (`blob/cross_check.go`). If that lacks it, the write goes elsewhere. The wait is at most 200 ms, and none for an endpoint that was slow last time. A slow one that turns out to lack the object is given it. |
 | OU-15: the original has never answered this host | A janitor lists the hosts' asks only at an endpoint that it would give a mark, so an ask that only the replica has proves nothing. |
-| OU-16: a copy has the latest mark, and lacks later saves | Once a second, a host that has saved publishes the name of that save's witness in etcd (`ledger/store_saved.go`, [model](../../test/model/saved.pml)). The guard looks for that object in place of the mark, and a store without it is the wrong one for every role. Imports now leave a witness too. It needs level 4. |
+| OU-16: a copy has the latest mark, and lacks later saves | With its next renewal, a host that has saved publishes that save's witness in etcd (`ledger/store_saved.go`, [model](../../test/model/saved.pml)). The guard looks for that object, and a store without it is the wrong one for every role. Imports now leave a witness too. It needs level 4. |
 
 | Other options | Why not |
 |---|---|
@@ -37,7 +37,7 @@ before the endpoint's first success after a failure or a refusal. `TestAWriteTha
 A wrong guess on paper: the janitor could go on deleting all witnesses but the latest. A host may be about to publish one of those, and the right store would then be refused. It now deletes only those before the published one.
 
 **Cost.** With several endpoints, one small read after each pack. With one, the guard makes the same read as before, of another name, and one more for each round of saves that follows another within 0.2 s.
-A host deletes a second's witnesses of saves in one request, where it made one for each. A host that is saving makes one or two more transactions a second in etcd, and an idle one none.
+A host deletes ten seconds' witnesses in one request, where it made one for each.
 
 **Limits** are in [the manual](../../docs/failures.md#what-no-check-can-tell). An endpoint that changes while all others are away answers as an ordinary failover would. A switch with no outage can also come between a pack and its commit, so no look can be late enough.
 A replica that takes a write while the original is slow is found only if the original answers within 10 s; otherwise the original lacks that save's witness, and is refused.
@@ -50,5 +50,27 @@ They are now empty and under `comparisons/`, and a janitor deletes them after te
 
 **A late reply from etcd (OU-16).** `TestAStoreThatRestartsOnARecentCopyIsNoticed` failed once in CI: the host refused the copy for about half a second, and then acknowledged a pause in it.
 A host used to forget its last witness once it had published it, and rely on etcd's value. The reply to a renewal that etcd had served before the publication could arrive after it, and put the older value back.
-The host now keeps its own witness until the mark changes. This cause comes from reading: the failure was not reproduced, and no test forces that order yet.
-Reading also shows a second window, which is still open. A janitor that has listed the copy just before a witness is published can confirm its mark just after, and a later mark is taken to mean that the witness was found.
+The first fix had the host keep its own witness until the mark changed. It came from reading, and had no test. `TestALateReplyOfEtcdMakesNoRoleForgetASave` then forced the order, and three of its four cases still failed:
+a late reply also rolled back another host's witness, and one with an older mark counted as a change of the mark. Now a reply lowers what a process knows only if its request began after the last change. That still follows a restore, and an operator who accepts a copy.
+
+**The order of two keys in etcd was taken for the order of two objects in the store (OU-16).** The guard looked for the mark or the witness, whichever etcd had heard of last. Reading had shown one window. There were three, and each has a test in `ledger/store_saved_test.go` that failed:
+
+| Order of events | What the copy lacks | Needs |
+|---|---|---|
+| The store is replaced, a janitor lists the copy, a witness is published, the mark is confirmed | The save | A replacement within a second of the save |
+| A mark is written, the copy is taken, a save's witness is published, the mark is confirmed | The save | Only a slow janitor. The replacement may come at any later time. |
+| A witness is written, the copy is taken, a mark is confirmed, the witness is published | The mark, and a compaction before it | Only the usual second until the publication |
+
+The model had missed all three, because its janitor listed, wrote and confirmed while the store could not change, and it had no marks in the store. It now has both, and the old rule is two of its broken variants.
+
+**Fix.** No mark stands for a witness. A witness stands for a mark only if its host had found that mark in the store before it wrote the witness, and the published value says which mark that was. So a guard usually reads one object, and a host reads each mark about once.
+
+| Other options | Why not |
+|---|---|
+| Confirm a mark only if the published witness is unchanged | On a busy fleet it changes many times a second, so no mark would ever be confirmed. It also leaves the third window. |
+| Always read both objects | Correct, but every host would read the one mark for every save. |
+| Publish the name of a save's pack in its commit, and have no witness | Commits are not in the order of their packs, so a copy could have the last commit's pack and lack an earlier commit's. |
+
+The publication was a compare-and-swap by each host every second, with a retry for each conflict. It is now part of the renewal, as a comparison of values, so it costs no request and cannot conflict.
+
+**What remains** is the limit in the manual. If the store is replaced with no outage, another host may save in the copy before it has heard of the last save, and its witness then replaces the missing one. Closing that would put every save's answer behind one serial chain through etcd and the store.

@@ -16,6 +16,8 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [The check of Docker's API, services, the trainer's SDK and the stream](check-of-the-third-growth.md)
 - [The pager and the policy at full size: slower](first-full-size-run.md)
 - [Forty real hosts, with a slow disk and a silent node](forty-hosts.md)
+- [Where the fleet's time goes](fleet-table.md)
+- [Where a full host's time goes](host-table.md)
 - [An independent check after the pager and the policy were rewritten](independent-check-2.md)
 - [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
 - [A small main job for two hours](long-run.md)
@@ -33,3 +35,4 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Checks of 3375b683, and of the fixes that followed](check-of-3375b683.md)
 - [Checks of fa0a53cc, of the fixes that followed, and of the final code](check-of-fa0a53cc.md)
 - [A check of e987220d: lost time, admission, tickets and backups](check-of-e987220d.md)
+- [A check of 2c40d0ad: clones, recovery, holds and shapes](check-of-2c40d0ad.md)

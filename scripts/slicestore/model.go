@@ -25,8 +25,8 @@ const (
 )
 
 // A model is a store in memory that takes its time as Ceph does. Each name lies on three nodes, and is read from the first.
-// A write also waits for the three nodes of one of the bucket's index shards. A slow node serves one request at a time, also
-// those that their senders have given up.
+// A write also waits for the three nodes of one of the bucket's index shards, and a listing for the first node of each.
+// A slow node serves one request at a time, also those that their senders have given up.
 type model struct {
 	bucket *clustertest.Bucket
 
@@ -65,6 +65,13 @@ func (m *model) book(r *http.Request, size int64) (bookings []throttle.Booking, 
 		queue(index, 0)
 		return bookings, writeDelay
 	case http.MethodGet:
+		if r.URL.Query().Has("list-type") {
+			for shard := range indexShards {
+				index, _ := m.place(fmt.Sprint("shard", shard))
+				queue(index[:1], 0)
+			}
+			return bookings, readDelay
+		}
 		size = m.sizes[r.URL.Path]
 		var from, to int64
 		if n, _ := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &to); n == 2 {

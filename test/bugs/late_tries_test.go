@@ -174,7 +174,7 @@ func tarWith(name string) []byte {
 
 // A second try of these can do no harm.
 var harmless = strings.Fields(`
-	GetSandbox ListSandboxes GetSnapshot ListSnapshots Diff GetLog ListLogs GetImage ListImages Status
+	GetSandbox ListSandboxes GetSnapshot ListSnapshots Diff GetLog ListLogs GetImage ListImages Status WatchSilence
 	Attach ListCommands ReadFile ReadArchive Stat ListDir Dial` + // They read.
 	` Evict Collect Fsck PullImage` + // The cluster may do these unasked. A pull replaces no image.
 	` RaiseLevel AbandonFork`) // What these do cannot be undone, so nothing is newer.
@@ -199,6 +199,18 @@ var lateTries = map[string]func(*lateTry){
 			l.t.Error("the pause has missed one that was labelled while it ran")
 		}
 		l.sparesSandbox(l.create())
+	},
+	"Hold": func(l *lateTry) {
+		box := l.create()
+		must(l.Hold(l.ctx, client.Batch{Labels: l.labels()}))(l.t)
+		check(l.t, box.Resume(l.ctx))
+		later := l.create()
+		l.arrive()
+		// This waits for whatever the late try has begun, and keeps any hold of that.
+		must(l.Pause(l.ctx, client.Batch{Labels: l.labels()}))(l.t)
+		if must(box.Get(l.ctx))(l.t).OnHold || must(later.Get(l.ctx))(l.t).OnHold {
+			l.t.Error("the late try has held a sandbox")
+		}
 	},
 	"Resume": func(l *lateTry) {
 		at := func(url string) map[string]*api.Service { return map[string]*api.Service{"s": {Url: url}} }

@@ -53,6 +53,8 @@ func (b *Bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	b.mu.Unlock()
 	switch {
 	case r.Method != http.MethodGet:
+	case found && len(data) == 0 && r.Header.Get("Range") != "": // as S3 answers
+		http.Error(w, "<Error><Code>InvalidRange</Code></Error>", http.StatusRequestedRangeNotSatisfiable)
 	case found:
 		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(data))
 	default:

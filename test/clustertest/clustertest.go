@@ -112,6 +112,9 @@ func StartOnSmallDisk(t testing.TB, mib int, flags ...string) *Cluster {
 	return start(&Cluster{t: t, Dir: dir, flags: flags, wrapper: []string{"unshare", "--mount", "sh", "-ec", script, "disk", filepath.Join(dir, "hosts"), strconv.Itoa(mib)}})
 }
 
+// AddFlags is for the next Start.
+func (c *Cluster) AddFlags(flags ...string) { c.flags = append(c.flags, flags...) }
+
 // HostsDir is where the hosts' directories can be reached.
 func (c *Cluster) HostsDir() string {
 	return fmt.Sprintf("/proc/%d/root%s/hosts", c.up.Process.Pid, c.Dir)
@@ -121,6 +124,7 @@ func start(c *Cluster) *Cluster {
 	t := c.t
 	t.Helper()
 	t.Cleanup(func() {
+		c.checkShapes()
 		if t.Failed() {
 			c.showLogs()
 			t.Log(c.Goroutines())

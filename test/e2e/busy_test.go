@@ -21,7 +21,7 @@ func TestABusyHostAdmitsWorkByCores(t *testing.T) {
 	c := clustertest.Start(t, "--hosts", "1").AcceptInterrupted()
 	parent := must(c.Create(t.Context(), "base", client.Options{}))(t)
 	snap := must(parent.Snapshot(t.Context(), client.Options{}))(t)
-	slots := max(4, runtime.NumCPU()) * 3 / 2
+	slots := max(6, 2*runtime.NumCPU())
 	boxes := must(snap.Fork(t.Context(), 2*slots))(t)
 
 	for name, burst := range map[string][]*client.Sandbox{

@@ -19,6 +19,7 @@ import (
 
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/image"
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/test/faults/check"
 	"github.com/forkyard/forkyard/test/faults/load"
@@ -30,6 +31,7 @@ var (
 	seed   = flag.Uint64("seed", rand.Uint64N(1e6), "decides the faults and the workload")
 	rounds = flag.Int("rounds", 1, "how many times the schedule deals every kind of fault")
 	groups = flag.Int("groups", 4, "groups of rollouts at a time")
+	lease  = flag.Duration("lease", ledger.ShortTerm, "the hosts' lease; a failover may take as much longer as that is")
 	out    = flag.String("out", "../../.cache/faults", "where records and logs are left")
 )
 
@@ -58,6 +60,7 @@ var shared = sync.OnceValue(func() *rig.Rig {
 	logs, _ := filepath.Abs(filepath.Join(*out, time.Now().Format("20060102-150405")))
 	fmt.Printf("seed %d; records and logs are in %s\n", *seed, logs)
 	r := rig.Start(repo, cmp.Or(os.Getenv("FORKYARD_BINARY"), filepath.Join(repo, "bin/forkyard")), logs)
+	r.SetLease(*lease)
 	r.Found()
 	return r
 })
@@ -97,7 +100,7 @@ func try(t *testing.T, body func(*trial)) *check.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report := check.Check(ops)
+	report := check.WithLease(ops, *lease)
 	t.Log(report)
 	return report
 }

@@ -121,10 +121,11 @@ var plants = []struct {
 			chores := r.copyIn(`},
 	}},
 	{"no fencing wait", check.OnePlace, func(t *trial) { t.failover(rig.NoEtcd, t.rig.Hosts[0]) }, []patch{
-		{"internal/ledger/suspects.go", "return term + term/3", "return 0"},
-		{"internal/janitor/failover.go", "w.silent >= s.Term+ledger.RenewInterval &&", "w.silent >= 6*time.Second &&"},
+		{"internal/ledger/suspects.go", "return term + (term+9*min(term, ShortTerm))/30", "return 0"},
+		{"internal/janitor/failover.go", "w.silent >= s.SuspectAfter() &&", "w.silent >= 6*time.Second &&"},
 		// Takeover ignores the term. A longer one makes sure that the copies overlap however slow the machine is.
 		{"internal/ledger/members.go", "= 5 * time.Second", "= 20 * time.Second"},
+		{"cmd/forkyard/lease.go", "f.length < ledger.ShortTerm", "false"},
 	}},
 	{"collection that ignores open uploads", check.Kept, (*trial).snapshotsDuringCollection, []patch{
 		{"internal/ledger/roots.go", "held || r.Uploads[id.Upload]", "held"},

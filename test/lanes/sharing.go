@@ -31,6 +31,7 @@ func anyOf(patterns ...string) *regexp.Regexp { return regexp.MustCompile(string
 var printDiskErrors = anyOf(
 	`test_failing_disk\.py::test_(a_failed_read|waiting_for_memory)`, `test_read_errors\.py`, `whose_disk_has_died`, `without_perf_events`,
 	`::TestAFailedRequestIsReportedOnceToItsOwnDisk$`, `::TestAWriteThatTheDeviceLosesIsNotAcknowledged$`,
+	`::TestAServedImageIsLikeAPlainOne$`, `test_clones\.py::test_(the_end_of_the_image_server|a_clone_whose_original_is_lost)`,
 )
 
 // needOwnCores matches the tests that use too little CPU for the record to show that they cannot share.

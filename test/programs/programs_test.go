@@ -61,7 +61,7 @@ func TestPrograms(t *testing.T) {
 	if *long > 0 {
 		programs = slices.Concat(usual, lessUsual)
 	}
-	cluster := clustertest.Start(t, "--hosts", "2", "--host-memory", "8GiB", "--host-cache", "1GiB")
+	cluster := clustertest.Start(t, "--try-every-capture", "--hosts", "2", "--host-memory", "8GiB", "--host-cache", "1GiB")
 	cluster.Close()
 	// A capture that fails for a reason without a name is tried again, which would hide it. A long torture allows none.
 	retrying := t.Log

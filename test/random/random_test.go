@@ -48,7 +48,7 @@ func check(t *testing.T, err error) {
 }
 
 func TestTwinsStayAlike(t *testing.T) {
-	cluster := clustertest.Start(t, "--hosts", "2", "--host-memory", "2GiB", "--host-cache", "512MiB").AcceptInterrupted()
+	cluster := clustertest.Start(t, "--try-every-capture", "--hosts", "2", "--host-memory", "2GiB", "--host-cache", "512MiB").AcceptInterrupted()
 	cluster.CollectMeanwhile()
 	end := time.Now().Add(*long)
 	for _, agent := range []string{"files", "descriptors"} {

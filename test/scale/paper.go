@@ -50,6 +50,8 @@ func (*paperRuntime) Alone(ctx context.Context) (context.Context, func(), error)
 	return ctx, func() {}, nil
 }
 
+func (*paperRuntime) ShapeProblem() string { return "" }
+
 func (*paperRuntime) SavedLog(context.Context, snapshot.Root) (*api.CommandLog, error) {
 	return new(api.CommandLog), nil
 }
@@ -149,7 +151,7 @@ func (*paperSandbox) WakeBytes() uint64              { return 0 }
 
 type paperGovernor struct{}
 
-func (paperGovernor) AdmitCommand(context.Context, *sandbox.Sandbox, bool) (func(), error) {
+func (paperGovernor) AdmitCommand(context.Context, *sandbox.Sandbox, *api.ExecRequest) (func(), error) {
 	return func() {}, nil
 }
 func (paperGovernor) AdmitPause(context.Context, uint64, bool) (func(), error) { return func() {}, nil }
@@ -158,7 +160,7 @@ func (paperGovernor) Reserve(context.Context, policy.Request, time.Duration) (st
 }
 func (paperGovernor) Load() governor.Load { return governor.Load{MemoryLimit: 1 << 36, Busy: 1} }
 
-func (paperGovernor) Add(string, *sandbox.Sandbox)                         {}
+func (paperGovernor) Add(string, string, *sandbox.Sandbox)                 {}
 func (paperGovernor) AwaitRelease(context.Context, *sandbox.Sandbox) error { return nil }
 func (paperGovernor) DiskIsShort(uint64) bool                              { return false }
 func (paperGovernor) Displacements() <-chan governor.Displacement          { return nil }

@@ -40,7 +40,7 @@ forkyard keygen issue /root/authority etcd --role etcd
 systemd-run -q -u test-etcd -p Type=notify etcd --data-dir /var/lib/test-etcd --log-level warn \
 	--listen-client-urls https://127.0.0.1:2379 --advertise-client-urls https://127.0.0.1:2379 \
 	--client-cert-auth --trusted-ca-file $PWD/etcd/ca.pem --cert-file $PWD/etcd/cert.pem --key-file $PWD/etcd/key.pem
-printf '%s\n' FORKYARD_ETCD=https://127.0.0.1:2379 FORKYARD_STORE=/srv/store >>env
+printf '%s\n' FORKYARD_ETCD=https://127.0.0.1:2379 FORKYARD_STORE=/srv/store FORKYARD_HOST_LEASE=5s >>env
 mkdir -p /srv/store /etc/systemd/system/forkyard-janitor.service.d
 printf '[Service]\nReadWritePaths=/srv/store\nAmbientCapabilities=CAP_DAC_OVERRIDE\n' >/etc/systemd/system/forkyard-janitor.service.d/store.conf
 systemctl daemon-reload

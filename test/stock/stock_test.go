@@ -3,6 +3,7 @@
 package stock
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"strconv"
@@ -103,6 +104,37 @@ func TestLifeCycle(t *testing.T) {
 	restartHost(t, "[[ ! -e "+hostGroup+" ]]")
 	equal(t, sh(t, children[0], ask), "4 changed 3 200")
 	equal(t, sh(t, children[2], ask), "2 hello 3 200")
+}
+
+// A clone rests on how ext4 treats unwritten extents. Before Linux 6.15 the image server also has mounts to let go of.
+func TestALargeFileIsCloned(t *testing.T) {
+	ctx := patiently(t)
+	parent := create(t, &api.Limits{MemoryMb: 200})
+	sh(t, parent, "head -c 9000000 /dev/urandom >/large")
+	want, err := parent.Read(ctx, "/large")
+	check(t, err)
+	snapshot, err := parent.Snapshot(ctx)
+	check(t, err)
+	children, err := snapshot.Fork(ctx, 1)
+	check(t, err)
+	sh(t, children[0], "printf new 1<>/large")
+	copy(want, "new")
+	server := onGuest(t, "pgrep -f ^forkyard-images")
+	equal(t, onGuest(t, "find -L /proc/"+server+"/fd -maxdepth 1 -size 9000000c | wc -l"), "2") // it has the original open, by number
+	equal(t, onGuest(t, "journalctl -u forkyard-host | grep 'could not be cloned' || true"), "")
+
+	// An emulated daemon takes longer to start than its lease lasts, and a janitor would give the sandbox up meanwhile.
+	onGuest(t, "systemctl kill -s STOP forkyard-janitor; kill -9 $(pgrep -f 'forkyard .*--part daemon$')")
+	defer onGuest(t, "systemctl kill -s CONT forkyard-janitor")
+	_, err = children[0].Run(ctx, "sleep 100")
+	equal(t, api.KindOf(err).String(), api.SandboxLost.String())
+	_, err = yard.Resume(ctx, client.Batch{Sandboxes: children, Salvaged: true})
+	check(t, err)
+	got, err := children[0].Read(ctx, "/large")
+	if check(t, err); !bytes.Equal(got, want) {
+		t.Error("the salvaged file differs")
+	}
+	eventually(t, "the old image server has ended", func() bool { return onGuest(t, "ps -o stat= -p "+server+" | grep -v Z || true") == "" })
 }
 
 // Debian's newest kernel lets only a tracer write a program's code (STK-1).

@@ -182,7 +182,7 @@ func TestRaisingTheLevelShutsOutTheRelease(t *testing.T) {
 	check(t, err)
 	late := join(t, m.Cluster, "janitor", "belated")
 	late.awaitWords(barred)
-	fenceable := time.After(3 * ledger.DefaultTerm)
+	fenceable := time.After(3 * ledger.ShortTerm)
 	thawSleeper()
 	for _, janitor := range []*oldRole{sleeper, late} {
 		ctx, cancel := context.WithTimeout(t.Context(), tryFor)

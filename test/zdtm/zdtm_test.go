@@ -1,9 +1,5 @@
 //go:build slow
 
-// Package zdtm runs the static tests of CRIU's ZDTM suite, which is no part of this repository, on a running cluster.
-//
-// Each test sets up some state, waits for SIGTERM, and checks the state. We move its sandbox in between. A test that
-// passes when left alone must pass after every move, unless the capture is refused by name.
 package zdtm
 
 import (
@@ -56,7 +52,7 @@ var (
 
 func TestZDTM(t *testing.T) {
 	commands := listTests(t)
-	cluster := clustertest.Start(t, "--hosts", "2", "--host-memory", "8GiB", "--host-cache", "1GiB")
+	cluster := clustertest.Start(t, "--try-every-capture", "--hosts", "2", "--host-memory", "8GiB", "--host-cache", "1GiB")
 	installed := install(t, cluster, slices.Collect(maps.Keys(commands)))
 	cluster.CollectMeanwhile()
 	var mu sync.Mutex

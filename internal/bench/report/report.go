@@ -20,6 +20,7 @@ const (
 	SnapshotAcked   = "snapshot acknowledged"
 	Preempted       = "resume all until answered"
 	StormAnswered   = "storm until answered"
+	Paused          = "pause all until saved"
 )
 
 // Depth names the histogram of cold resumes at the end of a chain.
@@ -104,6 +105,7 @@ type Report struct {
 	Figures map[string]Number     `json:"figures"`
 	Times   map[string]*Histogram `json:"times"`
 	Groups  []Group               `json:"groups"`
+	Phases  map[string]*Phase     `json:"phases,omitempty"`
 
 	mu sync.Mutex
 }
@@ -211,6 +213,7 @@ func (r *Report) Merge(other *Report) error {
 	for name, h := range other.Times {
 		r.histogram(name).merge(h)
 	}
+	r.mergePhases(other)
 	return nil
 }
 

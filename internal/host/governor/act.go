@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -26,9 +27,10 @@ const (
 )
 
 // carryOut starts a plan's actions, and waits for none.
-func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
+func (l *loop) carryOut(plan policy.Plan, members []*member) {
 	l.runtime.LimitMemory(plan.Capacity)
-	l.runtime.RationReturns(plan.Returns)
+	l.runtime.LimitUnwritten(plan.MostUnwritten)
+	l.runtime.SpareCores(plan.CoresBusy)
 	l.runtime.SlowFloods(plan.Shared)
 	if len(plan.Reclaim) > 0 && !l.reclaiming.Swap(true) {
 		go func() {
@@ -37,7 +39,11 @@ func (l *loop) carryOut(plan policy.Plan, members map[policy.ID]*member) {
 		}()
 	}
 	for _, action := range plan.Actions {
-		switch m := members[action.Sandbox]; action.Verb {
+		var m *member
+		if i, ok := slices.BinarySearchFunc(members, action.Sandbox, func(m *member, id policy.ID) int { return cmp.Compare(m.id, id) }); ok {
+			m = members[i]
+		}
+		switch action.Verb {
 		case policy.DropCopies:
 			l.once(&l.droppingCopies, action, func() {
 				l.config.Chunks.DropPages()

@@ -14,6 +14,7 @@ import (
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 const (
@@ -117,6 +118,12 @@ func (g *Governor) explainLocked(why policy.Reason) string {
 		return fmt.Sprintf("threads are short: %d of the host's %d are in use", last.Threads, last.MaxThreads)
 	case policy.DescriptorsShort:
 		return fmt.Sprintf("the host has %d sandboxes, and descriptors for %d", len(g.members), last.MaxSandboxes)
+	case policy.OffloadsBehind:
+		return "its programs write to memory faster than it can offload that"
+	case policy.Growth:
+		return "memory is short: the commands that are running may need what is free"
+	case policy.Replays:
+		return "other replays have their share of the host's cores"
 	case policy.CoresBusy:
 		return fmt.Sprintf("the host is busy, and other commands have its %d cores", last.Cores)
 	case policy.StartsBusy:
@@ -142,16 +149,18 @@ func (g *Governor) WhyWaiting(s *sandbox.Sandbox) string {
 	return ""
 }
 
-// AdmitCommand waits for a command's turn. bounded says that it has a max_lost. Call done when the command has ended.
-func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, bounded bool) (done func(), err error) {
+// AdmitCommand waits for a command's turn. Call done when the command has ended.
+func (g *Governor) AdmitCommand(ctx context.Context, s *sandbox.Sandbox, req *api.ExecRequest) (done func(), err error) {
 	m := g.member(s)
-	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Bounded: bounded}
+	request := policy.Request{Kind: policy.Command, Sandbox: m.id, Family: m.family, Bounded: req.HasBound(), Replayed: req.Replayed}
 	if m.commanded.Swap(true) {
 		request.Gap = max(time.Since(s.IdleSince()), 1)
-	} else if !m.waitingSince.IsZero() {
-		request.Waited = time.Since(m.waitingSince)
 	} else {
-		request.Waited = time.Duration(m.waited.Load())
+		log, _ := s.Commands().Log() // one that is damaged gives no head start
+		request.Waited, request.Spent = time.Duration(m.waited.Load()), rolloutTime(log.GetEntries(), s.Commands().ID, time.Now())
+		if !m.waitingSince.IsZero() {
+			request.Waited = time.Since(m.waitingSince)
+		}
 	}
 	m.queued.Add(1)
 	defer m.queued.Add(-1)
@@ -288,7 +297,7 @@ func (g *Governor) Drain(ctx context.Context) error {
 		if promised == 0 {
 			return nil
 		}
-		if !sleep(ctx, tick) {
+		if !sleep(ctx, tick.Interval) {
 			return ctx.Err()
 		}
 	}
@@ -299,7 +308,7 @@ func (g *Governor) Drain(ctx context.Context) error {
 // the pause is alone: bytes may overstate it, and scratch stops short of what others have written.
 func (g *Governor) AdmitPause(ctx context.Context, bytes uint64, alone bool) (done func(), err error) {
 	for !g.countPause(1) {
-		if !sleep(ctx, tick/5) {
+		if !sleep(ctx, tick.Interval/5) {
 			return nil, ctx.Err()
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	freeingTime = 3 * time.Second
 	// unknownMemory has measure ask each sandbox.
 	unknownMemory = 1 << 60
+	// coreWriteRate is about the most bytes a second that one core can write to files.
+	coreWriteRate = 1 << 30
 )
 
 // A diskAccount says how much of the host's own disk is not spoken for.
@@ -30,6 +34,8 @@ type diskAccount struct {
 	measuring sync.Mutex
 	// used is what anybody had of it at the last measurement, or was owed.
 	used atomic.Uint64
+	// unwritten is the offloaded memory that is owed room.
+	unwritten atomic.Uint64
 
 	mu sync.Mutex
 	// As last measured: what is not owed to sandboxes' files, and the most that pausing one would write.
@@ -47,20 +53,22 @@ func (d *diskAccount) measure(memory uint64) {
 	g := d.governor
 	d.mu.Lock()
 	spent := d.spent
+	// A resting sandbox that begins to write is seen late, and what it owes only falls. Neither matters on a disk with room to spare.
+	late := uint64(2*stall.JobInterval.Seconds()) * coreWriteRate * uint64(g.limits.Cores)
+	ample := memory != unknownMemory && d.free > d.largest+2*g.settings.DiskLow+late
 	d.mu.Unlock()
 
 	// What is written back meanwhile is counted twice, and so never missed.
-	var owed, dirty, largest uint64
+	var dirty, largest uint64
+	owed := d.unwritten.Load()
 	members := g.list()
 	for _, m := range members {
-		f := m.Disks.Footprint()
-		owed += f.Owed
-		dirty += f.Dirty
-		largest = max(largest, f.Used+m.OffloadedBytes())
-		m.local.Store(f.Taken + f.Owed + m.Scratch.Bytes())
-		if m.files.Swap(f.Used) != f.Used || f.Owed > 0 {
-			m.Disks.Pace()
+		if m.footprintIn.Renew(m.Sandbox) || !ample || m.footprint.Dirty > g.settings.MinGrowth {
+			m.measureFootprint()
 		}
+		owed += m.footprint.Owed
+		dirty += m.footprint.Dirty
+		largest = max(largest, m.unsaved)
 	}
 	var fs unix.Statfs_t
 	_ = unix.Statfs(g.config.Dir, &fs) // a disk that cannot be asked counts as full
@@ -81,6 +89,15 @@ func (d *diskAccount) measure(memory uint64) {
 	d.free = free
 	d.largest = largest
 	d.spent -= spent
+}
+
+func (m *member) measureFootprint() {
+	f := m.Disks.Footprint()
+	m.footprint, m.unsaved = f, f.Used+m.OffloadedBytes()
+	m.local.Store(f.Taken + f.Owed + m.Scratch.Bytes())
+	if m.files.Swap(f.Used) != f.Used || f.Owed > 0 {
+		m.Disks.Pace()
+	}
 }
 
 // unclaimed leaves out captures under way: they were admitted on the most that they might write, and show once they have.
@@ -172,7 +189,7 @@ func (d *diskAccount) admitPause(ctx context.Context, bytes uint64, alone bool) 
 		d.mu.Lock()
 		freeing := time.Since(d.freeing) < freeingTime
 		d.mu.Unlock()
-		if !freeing || !sleep(ctx, 2*tick) {
+		if !freeing || !sleep(ctx, 2*tick.Interval) {
 			return func() {}, nil
 		}
 	}

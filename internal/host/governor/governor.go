@@ -15,6 +15,7 @@
 package governor
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -28,14 +29,15 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox"
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 	"github.com/forkyard/forkyard/internal/sandbox/lazyfs"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/cache"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 const (
 	// A host is sampled at every tick while it is short of something, and otherwise every calmInterval.
-	tick         = 50 * time.Millisecond
-	calmInterval = 200 * time.Millisecond
+	// While all its sandboxes rest, that is restInterval.
+	calmInterval, restInterval = 200 * time.Millisecond, time.Second
 	// warnEvery is the least time between two log lines that say the same.
 	warnEvery = 10 * time.Second
 )
@@ -84,6 +86,8 @@ type Governor struct {
 	last    policy.Sample
 	plan    policy.Plan
 	members map[*sandbox.Sandbox]*member
+	// ordered has the members by id, or is nil if they have changed. Its array never changes.
+	ordered []*member
 	lastID  policy.ID
 	waiters map[policy.Ticket]*waiter
 	// reservations ends each reservation that has been granted, by its id.
@@ -136,12 +140,13 @@ func (g *Governor) Start(ctx context.Context, runtime *sandbox.Runtime) {
 // Displacements must be read for as long as the Governor runs.
 func (g *Governor) Displacements() <-chan Displacement { return g.displacements }
 
-// Add has a sandbox that has just started governed, under a name for logs and Displacements.
-func (g *Governor) Add(name string, s *sandbox.Sandbox) {
+// Add has a sandbox that has just started governed, under a name for logs and Displacements. family is as in policy.Request.
+func (g *Governor) Add(name, family string, s *sandbox.Sandbox) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lastID++
-	g.members[s] = &member{Sandbox: s, id: g.lastID, name: name, waitingSince: g.displaced[name].waitingSince}
+	g.members[s] = &member{Sandbox: s, id: g.lastID, name: name, family: family, waitingSince: g.displaced[name].waitingSince}
+	g.ordered = nil
 	delete(g.displaced, name)
 }
 
@@ -150,6 +155,7 @@ func (g *Governor) Remove(s *sandbox.Sandbox) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.members, s)
+	g.ordered = nil
 }
 
 // member returns a stand-in for a sandbox that has been removed, whose calls are about to fail anyway.
@@ -162,10 +168,14 @@ func (g *Governor) member(s *sandbox.Sandbox) *member {
 	return &member{Sandbox: s}
 }
 
+// list returns the members by id. The caller must not change the result.
 func (g *Governor) list() []*member {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return slices.Collect(maps.Values(g.members))
+	if g.ordered == nil {
+		g.ordered = slices.SortedFunc(maps.Values(g.members), func(a, b *member) int { return cmp.Compare(a.id, b.id) })
+	}
+	return g.ordered
 }
 
 // SetStore says whether the store has room for what a pause would write.
@@ -235,6 +245,9 @@ type loop struct {
 	watch    policy.Watch
 	// These are when each was last done.
 	stepped, measuredShared, measuredCPU, warned time.Time
+	activeAtStep                                 bool
+	// current is the policy's sample, and spare the array of the one before.
+	current, spare []policy.Sandbox
 	// nextDisk is when to measure the disk again.
 	nextDisk time.Time
 	// frozen is Runtime.Frozen at the last step, and freezeBegan what that was before the present freeze.
@@ -246,11 +259,10 @@ type loop struct {
 func (l *loop) run() {
 	defer l.runQueue.close()
 	defer l.recorder.close()
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for last := time.Now(); ; {
+	for last, next := time.Now(), tick.After(0); ; {
 		select {
-		case <-ticker.C:
+		case <-next:
+			next = tick.After(0)
 		case done := <-l.refreshes:
 			l.step()
 			close(done)
@@ -264,14 +276,22 @@ func (l *loop) run() {
 		last = time.Now()
 		waiting := l.policy.Waiting()
 		l.mu.Unlock()
-		if waiting > 0 || l.watch.Memory || time.Since(l.stepped) >= calmInterval || time.Now().After(l.nextDisk) {
+		if waiting > 0 || l.watch.Closely || l.watch.Cores || time.Since(l.stepped) >= l.interval() || time.Now().After(l.nextDisk) {
 			l.step()
 		}
 	}
 }
 
+// interval is the time between two steps on a host that is short of nothing.
+func (l *loop) interval() time.Duration {
+	if l.runtime.Idle() && !l.activeAtStep {
+		return restInterval
+	}
+	return calmInterval - tick.Interval/2
+}
+
 func (l *loop) step() {
-	l.stepped = time.Now()
+	l.stepped, l.activeAtStep = time.Now(), !l.runtime.Idle()
 	sample, members := l.sample()
 
 	l.mu.Lock()

@@ -1,13 +1,13 @@
 package governor
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,14 +17,16 @@ import (
 
 	"github.com/forkyard/forkyard/internal/host/policy"
 	"github.com/forkyard/forkyard/internal/sandbox"
+	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
 
 // Reading a sandbox's cgroup takes tens of microseconds, and a host has thousands. So each is read only as often as
 // it can have changed, and only while the policy has a use for that.
 const (
-	// A sandbox is measured after each call, every inCallEvery during one, and otherwise every idleEvery.
+	// A sandbox is measured after each call, every inCallEvery during one, and otherwise every idleEvery unless it rests.
 	inCallEvery = 200 * time.Millisecond
 	idleEvery   = 3 * time.Second
 	// slowEvery is for what takes a pass over all sandboxes: the memory of families, and CPU time.
@@ -38,8 +40,8 @@ const (
 // A member is a sandbox that is governed.
 type member struct {
 	*sandbox.Sandbox
-	id   policy.ID
-	name string
+	id           policy.ID
+	name, family string
 	// waitingSince is as displaced has it, for its first command.
 	waitingSince time.Time
 	// waited is how long the resume that brought it here had waited, in nanoseconds. That counts for its first command too.
@@ -62,9 +64,16 @@ type member struct {
 	wantsHold, held atomic.Pointer[hold]
 	holding         sync.Mutex
 
-	// The rest belongs to the loop.
+	// footprint, and unsaved with its offloaded memory, were measured in footprintIn. diskAccount.measuring guards them.
+	footprint   disk.Footprint
+	unsaved     uint64
+	footprintIn sandbox.Rest
+
+	// The others belong to the loop.
 	sampled    policy.Sandbox
 	measuredAt time.Time
+	// sampledIn is when its activity was last sampled, and measuredIn its memory.
+	sampledIn, measuredIn sandbox.Rest
 	// lastRan is as its Activity has it, and cpuRan what that was when its CPU time was last read.
 	lastRan, cpuRan time.Time
 }
@@ -80,8 +89,8 @@ func readLimits(config Config) policy.Sample {
 	}
 }
 
-// sample measures the host. It returns the members by their ids too.
-func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
+// sample measures the host. It returns the members too, in the same order.
+func (l *loop) sample() (policy.Sample, []*member) {
 	sample := l.limits
 	sample.Now = l.now()
 	sample.Store = policy.Store(l.store.Load())
@@ -101,9 +110,11 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	}
 	sample.Memory.Names = l.config.Sandboxes.Names()
 	sample.Memory.SharedInUse = l.measureShared()
-	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes()
+	sample.Memory.Unwritten = l.runtime.UnwrittenBytes()
+	l.disk.unwritten.Store(sample.Memory.Unwritten)
+	sample.Memory.Services = services.Anonymous + l.config.Scratch.MemoryBytes() + sample.Memory.Unwritten
 	// A pause on a full disk may have the memory that nobody holds, but for an eighth of all, and what it needs to reach the store.
-	l.config.Scratch.AllowMemory(pack.SpillMemory + less(sample.Memory.Limit/8*7, sandboxes.Private+services.Anonymous+sample.Memory.SharedInUse))
+	l.config.Scratch.AllowMemory(pack.SpillMemory + less(sample.Memory.Limit/8*7, sandboxes.Private+services.Anonymous+sample.Memory.Unwritten+sample.Memory.SharedInUse))
 	sample.Memory.SharedEvicted = l.runtime.SharedEvicted()
 	sample.Memory.Stalled = l.runtime.Frozen() + l.config.Sandboxes.MemoryStall()
 
@@ -118,9 +129,8 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 	watchGrowth := l.watch.Growth || sample.Store != policy.StoreHasRoom || sample.DiskFree < l.settings.DiskLow
 
 	members := l.list()
-	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.id, b.id) })
-	byID := make(map[policy.ID]*member, len(members))
-	sample.Sandboxes = make([]policy.Sandbox, len(members))
+	sample.Sandboxes = slices.Grow(l.spare[:0], len(members))[:len(members)]
+	l.current, l.spare = sample.Sandboxes, l.current
 	cpuIsDue := l.cpuIsDue()
 	for i, m := range members {
 		l.sampleActivity(m)
@@ -131,10 +141,9 @@ func (l *loop) sample() (policy.Sample, map[policy.ID]*member) {
 		if cpuIsDue && m.lastRan.After(m.cpuRan) || (cpuIsDue || measure) && m.sampled.InCall {
 			m.measureCPU()
 		}
-		byID[m.id] = m
 		sample.Sandboxes[i] = m.sampled
 	}
-	return sample, byID
+	return sample, members
 }
 
 // measureShared returns the last measurement, and starts another if that is due.
@@ -154,16 +163,14 @@ func (l *loop) measureShared() uint64 {
 
 // measureDisk also chooses when to do so again: the sooner, the sooner the disk could be full.
 func (l *loop) measureDisk(sample policy.Sample) {
-	// coreWriteRate is about the most bytes a second that one core can write to files.
-	const coreWriteRate = 1 << 30
 	began := time.Now()
 	l.disk.measure(sample.Memory.Private)
 	room := less(l.disk.unclaimed(), l.settings.DiskCritical)
 	wait := time.Duration(float64(room) / coreWriteRate / float64(sample.Cores) / 2 * float64(time.Second))
 	if sample.Store != policy.StoreHasRoom {
-		wait = min(wait, tick)
+		wait = min(wait, tick.Interval)
 	}
-	l.nextDisk = time.Now().Add(min(max(wait, 2*time.Since(began)), slowEvery))
+	l.nextDisk = time.Now().Add(min(max(wait, 2*time.Since(began)), max(slowEvery, l.interval())))
 }
 
 // cpuIsDue is true once the sandboxes have used enough between them for one to have become a long job.
@@ -181,9 +188,13 @@ func (l *loop) cpuIsDue() bool {
 }
 
 func (l *loop) mayHaveChanged(m *member) bool {
-	age := time.Since(m.measuredAt)
+	// One that rests can only lose memory, which the kernel takes when there is little.
+	if m.sampledIn != 0 && m.sampledIn == m.measuredIn && !m.changed.Load() && !l.watch.Closely {
+		return false
+	}
+	age := l.stepped.Sub(m.measuredAt)
 	if m.sampled.InCall {
-		return age >= inCallEvery
+		return age >= inCallEvery-tick.Interval
 	}
 	calledSince := m.sampled.LastCall > m.measuredAt.Sub(l.began)
 	return !m.sampled.Parked && (calledSince || m.changed.Load() || age >= idleEvery)
@@ -193,7 +204,19 @@ func (l *loop) mayHaveChanged(m *member) bool {
 func (l *loop) sampleActivity(m *member) {
 	s := &m.sampled
 	// First, so that an action which ends meanwhile is not taken to have done nothing.
+	acted := s.Acting != policy.NoVerb
 	s.Acting = policy.Verb(m.acting.Load())
+	s.ID = m.id
+	s.Queued = m.queued.Load() > 0
+	s.Files = m.files.Load()
+	s.Local = m.local.Load()
+	s.Held = policy.NoReason
+	if h := m.wantsHold.Load(); h != nil {
+		s.Held = h.why
+	}
+	if !m.sampledIn.Renew(m.Sandbox) && !acted {
+		return
+	}
 	activity := m.Activity()
 	since := activity.ResidentSince.Sub(l.began)
 	if activity.Parked || since != s.ResidentSince {
@@ -202,7 +225,6 @@ func (l *loop) sampleActivity(m *member) {
 		m.changed.Store(true)
 	}
 	m.lastRan = activity.LastRan
-	s.ID = m.id
 	s.Parked = activity.Parked
 	s.ResidentSince = since
 	s.Waking = activity.Waking
@@ -211,26 +233,19 @@ func (l *loop) sampleActivity(m *member) {
 	s.Commands = m.Stalls().Commands()
 	s.Demand = activity.Demand
 	s.DemandAt = activity.DemandAt.Sub(l.began)
-	s.Queued = m.queued.Load() > 0
 	s.LastCall = activity.LastCall.Sub(l.began)
 	s.Offloaded = m.OffloadedBytes()
-	s.Files = m.files.Load()
-	s.Local = m.local.Load()
 	s.WantsCompaction = m.Scratch.WantsCompaction()
 	s.Uncapturable = m.uncapturable.Load() && !activity.Parked
 	s.Weight = m.Resources.CPUWeight()
 	s.Priority = policy.Priority(slices.Index(priorities[:], activity.Priority))
-	s.Held = policy.NoReason
-	if h := m.wantsHold.Load(); h != nil {
-		s.Held = h.why
-	}
 }
 
-var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Background: jail.Background, policy.Throttled: jail.Throttled}
+var priorities = [...]jail.Priority{policy.Normal: jail.Normal, policy.Lowered: jail.Lowered, policy.Background: jail.Background, policy.Throttled: jail.Throttled}
 
 func (m *member) measureMemory() {
 	m.changed.Store(false)
-	m.measuredAt = time.Now()
+	m.measuredAt, m.measuredIn = time.Now(), m.Rest()
 	memory := m.Resources.Memory()
 	m.sampled.Private = memory.Private
 	m.sampled.Cached = memory.Total - memory.Private
@@ -261,11 +276,10 @@ func openRunQueue() *runQueue {
 
 func (q *runQueue) perCore() float64 {
 	var text [128]byte
-	var average float64
-	runnable := 1 // this thread
-	n, _ := q.loadavg.ReadAt(text[:], 0)
-	_, _ = fmt.Sscanf(string(text[:n]), "%f %f %f %d/", &average, &average, &average, &runnable)
-	return float64(runnable-1) / float64(q.cores)
+	n, _ := unix.Pread(int(q.loadavg.Fd()), text[:], 0)
+	before, _, _ := bytes.Cut(text[:max(n, 0)], []byte("/"))
+	runnable, _ := strconv.Atoi(string(before[bytes.LastIndexByte(before, ' ')+1:]))
+	return float64(max(runnable-1, 0)) / float64(q.cores) // less this thread
 }
 
 func (q *runQueue) close() { _ = q.loadavg.Close() }

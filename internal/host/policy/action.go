@@ -87,10 +87,13 @@ const (
 	UsedMemory   Reason = "used_memory"
 	WorkingSet   Reason = "working_set"
 	PinnedMemory Reason = "pinned_memory"
+	Growth       Reason = "growth"
 	MemoryStall  Reason = "memory_stall"
 	FrozenHost   Reason = "frozen"
 	Compaction   Reason = "compaction"
 	LongIdle     Reason = "long_idle"
+
+	OffloadsBehind Reason = "offloads"
 
 	DiskShort          Reason = "disk"
 	MemoryAndDiskShort Reason = "memory_and_disk"
@@ -101,6 +104,7 @@ const (
 	DescriptorsShort Reason = "descriptors"
 	CoresBusy        Reason = "cores"
 	StartsBusy       Reason = "starts"
+	Replays          Reason = "replays"
 	Backlog          Reason = "backlog"
 
 	LongJob  Reason = "long_job"

@@ -33,10 +33,16 @@ type Request struct {
 	Kind Kind
 	// Sandbox is for a Command or a Wake.
 	Sandbox ID
+	// Family names the snapshot or the image that a Command's sandbox came from.
+	Family string
 	// Gap is how long a Command's sandbox has been idle, or zero if this is its first.
 	Gap time.Duration
+	// Spent, for a sandbox's first Command on this host, is how long its rollout's commands had taken before.
+	Spent time.Duration
 	// Bounded says that a Command has a bound on the time that it may lose.
 	Bounded bool
+	// Replayed says that a Command repeats one that was lost.
+	Replayed bool
 	// Bytes is the private memory that a Wake's sandbox had when it was parked.
 	Bytes uint64
 	// Count is how many sandboxes the other kinds bring.
@@ -68,8 +74,12 @@ type request struct {
 	pledge                         pledge
 	// A Command counts as using a core until its sandbox has been measured, or at most until unmeasuredUntil, which is then zero.
 	unmeasuredUntil time.Duration
+	// metOffloads says that a Command has had to wait for those.
+	metOffloads bool
 	// long says that a Command has run for long enough to be no longer recent.
 	long bool
+	// express says that a Command has one of the slots that are kept for quick ones.
+	express bool
 }
 
 // A pledge is room that has been granted and does not show in samples yet.
@@ -101,8 +111,11 @@ type queue struct {
 	lastTurn time.Duration
 	// overloadedUntil is when new groups stop being charged a working set in advance.
 	overloadedUntil time.Duration
-	// behindUntil is a Window after a command or a wake had last waited for MaxWait.
+	// behindUntil is a Window after the queue was last too long. See isTooLong.
 	behindUntil time.Duration
+	// served counts the commands that have gone ahead in their turn after a wait, fading over a Window. It is as of servedAt.
+	served   float64
+	servedAt time.Duration
 	// callsWait says that grant has left a command or a wake waiting.
 	callsWait bool
 	// longIdle estimates Settings.LongIdleQuantile of the gaps between commands.
@@ -114,10 +127,14 @@ func (p *Policy) Ask(now time.Duration, asked Request) (ticket Ticket, granted [
 	q := &p.queue
 	q.lastTicket++
 	r := &request{Request: asked, ticket: q.lastTicket, askedAt: now, since: now - asked.Waited}
+	if r.Spent > 0 {
+		p.historyOf(r.Sandbox).spent += r.Spent
+	}
 	switch r.Kind {
 	case Command:
-		r.since -= min(p.historyOf(r.Sandbox).spent, p.settings.MaxHeadStart)
+		r.since -= p.headStart(p.historyOf(r.Sandbox))
 		p.noteGap(r.Gap)
+		p.joinFamily(now, r)
 	case Resume, Branch, Group:
 		r.pledge = pledge{memory: uint64(r.Count) * p.settings.StartCost, disk: max(r.Files, r.OpenFiles), sandboxes: r.Count}
 	}
@@ -137,8 +154,13 @@ func (p *Policy) Finish(now time.Duration, ticket Ticket) (granted []Ticket) {
 	case r.Kind == Command:
 		h := p.historyOf(r.Sandbox)
 		h.spent += now - r.askedAt
+		if r.metOffloads {
+			h.forOffloads += r.grantedAt - r.askedAt
+		}
 		h.commands = max(h.commands-1, 0)
 		h.turn.active = h.turn.active && h.commands > 0
+		p.endGrowth(now, h)
+		p.endReplay(r)
 		p.freeSlot(now, r)
 		delete(q.granted, ticket)
 	case !r.finished:
@@ -195,6 +217,7 @@ func (p *Policy) settle() {
 		}
 		q.pledged.add(left)
 	}
+	p.settleGrowth()
 	p.settleTurns()
 	p.settleSlots()
 }
@@ -208,14 +231,22 @@ func (p *Policy) grant(now time.Duration) (granted []Ticket) {
 	// These are the reasons of the first that wait for a turn, and for room to start.
 	var turns, starts Reason
 	q.callsWait = false
+	q.served, q.servedAt = q.served*fade(max(now-q.servedAt, 0), p.settings.Window), max(now, q.servedAt)
+	if p.isTooLong(now) {
+		q.behindUntil = now + p.settings.Window
+	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *request) bool {
-		if p.waitsForHost(r) && now-r.askedAt > p.settings.MaxWait {
-			q.behindUntil = now + p.settings.Window
-		}
 		var why Reason
+		r.express = false
 		switch {
-		case r.Kind == Command && !p.slotIsFree(r):
+		case r.Kind == Command && !p.slotIsFree(r) && !p.expressIsFree(now, r):
 			why = CoresBusy
+		case r.Kind == Command && p.waitsForOffloads(now, r):
+			why = OffloadsBehind
+		case r.Kind == Command && p.waitsForReplays(now, r):
+			why = Replays
+		case r.Kind == Command && p.waitsForGrowth(now, r):
+			why = Growth
 		case r.Kind == Command || r.Kind == Wake:
 			why = p.judgeTurn(now, r, turns)
 			turns = cmp.Or(turns, why)
@@ -251,7 +282,12 @@ func (p *Policy) admit(now time.Duration, r *request) {
 	r.grantedAt = now
 	if r.Kind == Command {
 		p.takeSlot(r)
+		if r.why != NoReason && !r.express {
+			q.served++
+		}
 		p.historyOf(r.Sandbox).commands++
+		p.beginGrowth(now, p.historyOf(r.Sandbox))
+		p.beginReplay(now, r)
 	}
 	if r.Kind == Command || r.Kind == Wake {
 		p.beginTurn(now, r)
@@ -305,6 +341,24 @@ func (p *Policy) judgeMemory(now time.Duration, r *request, turns Reason) Reason
 		p.queue.overloadedUntil = now + p.settings.Window
 	}
 	return why
+}
+
+// isTooLong reports whether a call has waited for MaxWait, and serving all that wait would take as long. The first alone proves little:
+// new sandboxes go last, so they wait for that long on a host that is only just busy. Holding a group back there would make it the slowest.
+func (p *Policy) isTooLong(now time.Duration) bool {
+	var calls float64
+	var overdue bool
+	for _, r := range p.queue.waiting {
+		if !p.waitsForHost(r) {
+			continue
+		}
+		late := now-r.askedAt > p.settings.MaxWait
+		if late && r.Kind == Wake {
+			return true
+		}
+		calls, overdue = calls+1, overdue || late
+	}
+	return overdue && calls > p.queue.served*p.settings.MaxWait.Seconds()/p.settings.Window.Seconds()
 }
 
 // behind reports whether commands have lately queued for too long. On a host with memory to spare, that is over once none waits.

@@ -61,3 +61,39 @@ func TestAHostThatIsFarBehindRefusesGroups(t *testing.T) {
 		})
 	}
 }
+
+// Forty old sandboxes keep a host just over its capacity with commands of 50 ms. A new one goes last, and so waits for seconds.
+func TestAShortQueueRefusesNoGroupAlthoughItsLastWaitsLong(t *testing.T) {
+	const old, newcomer = 40, ID(41)
+	p, host := New(Defaults()), idleHost(10000*mib)
+	for id := range newcomer {
+		host.Sandboxes = append(host.Sandboxes, Sandbox{ID: id + 1, InCall: true, CPU: time.Second})
+	}
+	p.Step(host)
+	owners := map[Ticket]ID{}
+	var running []Ticket
+	ask := func(id ID, spent time.Duration) Ticket {
+		ticket, granted := p.Ask(host.Now, Request{Kind: Command, Sandbox: id, Spent: spent})
+		owners[ticket], running = id, append(running, granted...)
+		return ticket
+	}
+	for id := range ID(old) {
+		ask(id+1, time.Minute)
+	}
+	last := ask(newcomer, 0)
+	for range 100 {
+		host.Now += 50 * time.Millisecond
+		ending := running
+		running = nil
+		for _, ticket := range ending {
+			running = append(running, p.Finish(host.Now, ticket)...)
+			ask(owners[ticket], 0)
+		}
+	}
+	if !slices.ContainsFunc(p.queue.waiting, func(r *request) bool { return r.ticket == last }) {
+		t.Fatal("the new sandbox has not had to wait for 5 s, although the others came with a head start")
+	}
+	if ticket, granted := p.Ask(host.Now, Request{Kind: Group, Count: 16}); !slices.Contains(granted, ticket) {
+		t.Errorf("a new group waits: %v", p.Why(ticket))
+	}
+}

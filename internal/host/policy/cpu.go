@@ -14,10 +14,19 @@ type cpuHistory struct {
 	recent   time.Duration
 	refusals uint64
 	refused  float64
+	// commands counts those that it has begun, fading likewise.
+	commands float64
+}
+
+// isQuick reports whether a sandbox's commands have lately used little CPU. That holds for one that has just started, or has rested.
+func (p *Policy) isQuick(id ID) bool {
+	const forItsStart = 3
+	h := &p.historyOf(id).cpu
+	return float64(h.recent) <= (h.commands+forItsStart)*float64(p.settings.QuickCPU)
 }
 
 func (st *step) prioritise(elapsed time.Duration) {
-	kept := fade(elapsed, st.settings.CPUWindow)
+	kept, lowered := fade(elapsed, st.settings.CPUWindow), st.givingWay()
 	for i := range st.sample.Sandboxes {
 		s := &st.sample.Sandboxes[i]
 		h := &st.history[s.ID].cpu
@@ -25,6 +34,7 @@ func (st *step) prioritise(elapsed time.Duration) {
 		// No more than two bursts count, so that even a long build is forgotten in about one CPUWindow.
 		h.recent = min(time.Duration(kept*float64(h.recent))+max(s.CPU-h.total, 0), 2*burst)
 		h.refused = kept*h.refused + float64(less(s.RefusedForks, h.refusals))
+		h.commands *= kept
 		h.total = max(h.total, s.CPU)
 		h.refusals = s.RefusedForks
 
@@ -32,8 +42,10 @@ func (st *step) prioritise(elapsed time.Duration) {
 		switch {
 		case h.refused > st.settings.ForkBomb && s.ManyThreads:
 			priority, why = Throttled, ForkBomb
-		case h.recent > burst, s.Priority != Normal && h.recent > burst*3/4:
+		case h.recent > burst, s.Priority >= Background && h.recent > burst*3/4:
 			priority, why = Background, LongJob
+		case lowered[s.ID]:
+			priority, why = Lowered, CoresBusy
 		}
 		if priority != s.Priority && !s.Parked {
 			st.plan.Actions = append(st.plan.Actions, Action{Verb: SetPriority, Sandbox: s.ID, Why: why, Priority: priority})

@@ -1,22 +1,73 @@
 package policy
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // At the host's hard limit every thread that allocates must reclaim, from hundreds of cgroups, and so must the offloads that
-// would end that. These are the last steps before it. See journal/short-of-the-limit.md.
+// would end that. What the kernel takes is in use, and is read again. These are the last steps before it. See journal/write-behind.md.
+
+// leavingShare is the least part of the host's memory that is worth waiting for.
+const leavingShare = 64
+
+// lastMark lies between Critical and Emergency.
+func (p *Policy) lastMark() uint64 { return (p.ofLimit(Critical) + p.ofLimit(Emergency)) / 2 }
 
 // nearLimit is false of a host that is full only of page cache, which the kernel frees cheaply.
 func (p *Policy) nearLimit() bool {
-	return p.sample.Memory.Used > (p.ofLimit(Critical)+p.ofLimit(Emergency))/2 && p.workingSet() > p.ofLimit(Low)
+	return p.sample.Memory.Used > p.lastMark() && p.workingSet() > p.ofLimit(Low)
 }
 
-// returns is Plan.Returns. Waiting helps only while much is on its way out. What is granted takes a few steps to show.
-func (st *step) returns() uint64 {
-	const stepsToShow, leavingShare = 4, 64
-	if m := st.sample.Memory; st.nearLimit() && st.count[Offload] > 0 && st.freeing > m.Limit/leavingShare {
-		return less(st.ofLimit(Emergency), m.Used) / stepsToShow
+// mostUnwritten is for the Plan. An offload frees more than it adds to that, but only at its end, so it gets half of the room.
+func (p *Policy) mostUnwritten() uint64 {
+	m := p.sample.Memory
+	return min(m.Unwritten+less(p.lastMark(), p.workingSet())/2, m.Limit/4)
+}
+
+// allowCommands says how many more commands may start before the next sample, while much is on its way out. Above Critical
+// the host has freed the page cache that is cheap to have back. From there its slots dwindle, until at Emergency it has none.
+func (p *Policy) allowCommands() {
+	p.memory.allowed = math.Inf(1)
+	if used := p.sample.Memory.Used; used > p.ofLimit(Critical) && p.workingSet() > p.ofLimit(Low) {
+		p.memory.allowed = p.slots() * float64(less(p.ofLimit(Emergency), used)) / float64(p.ofLimit(Emergency)-p.ofLimit(Critical))
 	}
-	return math.MaxUint64
+	for _, r := range p.queue.granted {
+		if r.Kind == Command && !r.long {
+			p.memory.allowed--
+		}
+	}
+}
+
+// waitsForOffloads reports whether a command must wait, because programs write faster than the host can offload. They then go at
+// the pace of the disk, or of the cores. One command goes ahead in each Interval, since the disk may have stopped.
+func (p *Policy) waitsForOffloads(now time.Duration, r *request) bool {
+	state := &p.memory
+	behind := less(state.leaving, p.historyOf(r.Sandbox).leaving) > p.sample.Memory.Limit/leavingShare
+	if behind && state.allowed < 1 && now < state.passedAt+p.settings.Interval {
+		if r.express = p.passesOffloads(now, r); r.express {
+			return false
+		}
+		r.metOffloads = true
+		return true
+	}
+	state.allowed--
+	state.passedAt = now
+	return false
+}
+
+// passesOffloads reports whether a command may take an express slot in place of that wait. It must be unlikely to touch much memory:
+// its sandbox's first on this host, or one of many quick ones. At Emergency none does.
+func (p *Policy) passesOffloads(now time.Duration, r *request) bool {
+	const many = 8
+	return p.sample.Memory.Used < p.ofLimit(Emergency) && p.expressIsFree(now, r) && (r.Gap == 0 || p.historyOf(r.Sandbox).cpu.commands >= many)
+}
+
+// headStart is how much earlier a sandbox's command counts as having come. A slow disk can hold every command for seconds. If all
+// were then served in order, a sandbox with many calls would wait many times as long as the others, and its group with it.
+func (p *Policy) headStart(h *history) time.Duration {
+	const mostForOffloads = 3
+	return min(h.spent, p.settings.MaxHeadStart+min(h.forOffloads, mostForOffloads*p.settings.MaxHeadStart))
 }
 
 // namesAreWorthDropping takes what an offload would leave of a sandbox for a sign of how many it has.

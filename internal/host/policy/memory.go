@@ -21,6 +21,11 @@ type memoryState struct {
 	stall float64
 	// offloadable is the memory of idle sandboxes that is about to be offloaded, or could be.
 	offloadable uint64
+	// leaving is the memory that offloads and the disk are about to free.
+	leaving uint64
+	// allowed is how many more commands need not wait for that, and passedAt when the last one went ahead.
+	allowed  float64
+	passedAt time.Duration
 	// perSandbox is the working set of the average sandbox that has been called lately.
 	perSandbox    uint64
 	droppedCopies time.Duration
@@ -51,10 +56,14 @@ func (p *Policy) readMemory(previous Sample) {
 
 	var largest, active, activeBytes uint64
 	var calls int
-	state.offloadable = 0
+	state.offloadable, state.leaving = 0, m.Unwritten
 	for i := range p.sample.Sandboxes {
 		s := &p.sample.Sandboxes[i]
 		largest = max(largest, s.Private)
+		p.history[s.ID].leaving = 0
+		if s.Acting == Offload {
+			p.noteLeaving(s)
+		}
 		if s.InCall || s.Queued {
 			calls++
 		}
@@ -112,9 +121,9 @@ func (p *Policy) workingSet() uint64 {
 	return m.Services + m.Private + m.SharedInUse
 }
 
-// hotSet is the working set once every idle sandbox has been offloaded. If this does not fit, nothing can help.
+// hotSet is the working set once every idle sandbox has been offloaded to the disk. If this does not fit, nothing can help.
 func (p *Policy) hotSet() uint64 {
-	return less(p.workingSet(), p.memory.offloadable) + p.queue.pledged.workingSet
+	return less(p.workingSet(), p.memory.offloadable+p.sample.Memory.Unwritten) + p.queue.pledged.workingSet
 }
 
 // overloaded reports whether the hot set leaves too little for files and for what is on its way to the disk. A family
@@ -171,6 +180,7 @@ func (p *Policy) workers() int { return max(2, p.sample.Cores/2) }
 // park frees pinned memory, and parks what is worth parking for other reasons.
 func (st *step) park() {
 	wanted, forTurns, waitingSince := st.wanted()
+	wanted += st.wantedForGrowth()
 	st.urgent = st.overfull() || st.pinned()+wanted > st.ofCapacity(High)
 	if st.pinned()+wanted > st.ofCapacity(Low) {
 		st.parkIdle(st.pinned() + wanted + st.hysteresis() - st.ofCapacity(Low))
@@ -178,13 +188,17 @@ func (st *step) park() {
 	if st.overfull() || forTurns > 0 {
 		st.parkBusy(less(st.pinned()+forTurns, st.ofCapacity(Critical)), st.sample.Now-waitingSince)
 	}
+	tooHot := st.hotSet() > st.ofLimit(Critical)
+	if !tooHot && !slices.ContainsFunc(st.sample.Sandboxes, func(s Sandbox) bool { return s.WantsCompaction }) {
+		return // which spares a calm host the sorting of all its sandboxes
+	}
 	for _, s := range st.idleByWorth() {
 		why := NoReason
 		switch {
 		case s.WantsCompaction:
 			why = Compaction
 		// A park writes again all that has been offloaded, to free only the little that is left.
-		case st.hotSet() > st.ofLimit(Critical) && st.idleFor(s) > st.queue.longIdle:
+		case tooHot && st.idleFor(s) > st.queue.longIdle:
 			why = LongIdle
 		}
 		// These are not urgent, so they leave workers for the parks that are.
@@ -307,10 +321,19 @@ func (st *step) offload() {
 	})
 	slices.SortStableFunc(written, func(a, b *Sandbox) int { return cmp.Compare(b.Offloadable, a.Offloadable) })
 	for _, s := range written {
-		if st.freeing < need && st.count[Offload] < st.workers() && st.diskFits(s.Offloadable) {
+		if !st.diskFits(s.Offloadable) {
+			continue
+		}
+		st.noteLeaving(s)
+		if st.freeing < need && st.count[Offload] < st.workers() {
 			st.start(s, Offload, why)
 		}
 	}
+}
+
+func (p *Policy) noteLeaving(s *Sandbox) {
+	p.history[s.ID].leaving = s.Offloadable
+	p.memory.leaving += s.Offloadable
 }
 
 // dropCaches frees second copies, and what each sandbox's last call has left in the kernel's caches, once for each call.

@@ -16,8 +16,9 @@
 //	                                                                  reclaim file names
 //	High       drop unattached files       drop cached file names     refuse forks; move to storage if the disk is spent
 //	Critical   drop files, idle families   park the long idle;        park busy sandboxes; commands and wakes take turns
-//	                                       refuse new groups
-//	Emergency  offloaded pages wait to come back
+//	           commands wait for offloads  refuse new groups
+//	(halfway)  offload at once             offloads wait for the disk
+//	Emergency                                                         pauses capture one sandbox at a time
 //
 // Invariants:
 //   - A sandbox has at most one slow action under way, and what that will free is not asked for a second time.
@@ -40,6 +41,8 @@ type Policy struct {
 	settings Settings
 	sample   Sample
 	memory   memoryState
+	growth   growthState
+	replays  replayState
 	names    namesState
 	disk     diskState
 	queue    queue
@@ -57,15 +60,18 @@ type history struct {
 	heldAt   time.Duration
 	cpu      cpuHistory
 	slots    slotHistory
+	growth   growthHistory
 	// private is as last sampled, and evictedBytes what that was when it was last parked for memory.
 	private, evictedBytes uint64
 	turn                  turn
+	// leaving is its part of memoryState.leaving.
+	leaving uint64
 	// hindered is as last sampled.
 	hindered time.Duration
 	// commands counts those that are under way.
 	commands int
-	// spent is how long its commands have taken in all, waiting included.
-	spent time.Duration
+	// spent is how long its commands have taken in all, waiting included. forOffloads is the part in which they waited for those.
+	spent, forOffloads time.Duration
 }
 
 type runHistory struct {
@@ -86,6 +92,7 @@ func New(settings Settings) *Policy {
 	return &Policy{
 		settings: settings,
 		history:  map[ID]*history{},
+		growth:   growthState{families: map[string]*family{}},
 		queue:    queue{granted: map[Ticket]*request{}, longIdle: settings.FirstLongIdle},
 	}
 }
@@ -101,8 +108,10 @@ type Plan struct {
 
 	// Capacity is the private memory at which sandboxes must be frozen, to leave a pause what it needs.
 	Capacity uint64
-	// Returns is how much offloaded memory may begin to come back before the next Step.
-	Returns uint64
+	// MostUnwritten is how far Memory.Unwritten may grow. Beyond that, offloads wait for the disk.
+	MostUnwritten uint64
+	// CoresBusy says that commands want nearly all the cores, so that those are better spared than the disk.
+	CoresBusy bool
 	// Pauses is how many sandboxes there is memory to capture for a pause at once.
 	Pauses int
 	// Shared says that several sandboxes have lately been called, so that one's flood of output could delay another.
@@ -115,8 +124,12 @@ type Plan struct {
 
 // Watch names what is too costly to measure all the time.
 type Watch struct {
-	// Memory is each sandbox's memory, and the host's at every tick.
+	// Memory is each sandbox's memory.
 	Memory bool
+	// Closely is the host at every tick, and also the memory of sandboxes that have not run.
+	Closely bool
+	// Cores is what sandboxes want of those, at every tick.
+	Cores bool
 	// Growth is each sandbox's size, at every measurement of the disk.
 	Growth bool
 	// ActiveWithin is how lately a family must have been called to count towards Memory.SharedInUse.
@@ -135,6 +148,7 @@ func (p *Policy) Step(sample Sample) Plan {
 	p.remember()
 	p.settle()
 	p.readMemory(previous)
+	p.allowCommands()
 
 	step := newStep(p)
 	step.holdGrowers()
@@ -150,15 +164,19 @@ func (p *Policy) Step(sample Sample) Plan {
 	step.plan.Granted = p.grant(sample.Now)
 	step.plan.Reclaim = p.reclaim()
 	step.plan.Capacity = p.memory.capacity
-	step.plan.Returns = step.returns()
+	step.plan.MostUnwritten = p.mostUnwritten()
+	step.plan.CoresBusy = p.coresAreBusy()
 	step.plan.Pauses = p.pauses()
 	step.plan.Shared = p.shared()
 	step.plan.Readings = p.readings()
 	step.plan.Watch = Watch{
 		Memory:       p.usedLately(Low) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[Low]/2 || len(p.queue.waiting) > 0,
+		Closely:      p.usedLately(High) || p.overfull() || p.readings().Pinned > p.settings.Watermarks[High] || step.freeing > 0 || len(p.queue.waiting) > 0,
+		Cores:        p.coresAreBusy(),
 		Growth:       p.roomIsShort(),
 		ActiveWithin: p.activeWithin(),
 	}
+	p.growth.watched = step.plan.Watch.Memory
 	return step.plan
 }
 

@@ -34,8 +34,10 @@ type Memory struct {
 	Private, Ceiling uint64
 	// Names is the most of Private that may be the kernel's records of files, which parking does not free.
 	Names uint64
-	// Services is the anonymous memory of the host's own processes, and their scratch packs in memory.
+	// Services is the anonymous memory of the host's own processes, their scratch packs in memory, and what is Unwritten.
 	Services uint64
+	// Unwritten is the offloaded pages that the disk has yet to take, compressed.
+	Unwritten uint64
 	// SharedInUse is the memory that families share, for those that have been called lately. Each counts with the
 	// most that it has had loaded, whether or not that has since been dropped.
 	SharedInUse uint64
@@ -110,6 +112,8 @@ type Priority int
 const (
 	// Normal has its full weight.
 	Normal Priority = iota
+	// Lowered has a small part of it.
+	Lowered
 	// Background has every core that no other sandbox wants.
 	Background
 	// Throttled is Background with a tiny quota, for a fork bomb.

@@ -21,6 +21,7 @@ const mib = 1 << 20
 // reserve, with 4 cores and plenty of disk. The commands are:
 //
 //	host KEY=VALUE...          changes the host; private memory is the sum of the sandboxes' and names, and used is at least that
+//	slots per-core=X express=X sets how many there are, so that a few commands fill them
 //	sandbox id=N KEY=VALUE...  adds or changes a sandbox, on each line of the input if there is any
 //	step [after=D]             samples, and prints the plan; the slow actions are then under way
 //	done [id=N] [declined]     ends slow actions
@@ -61,10 +62,12 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 		m := &s.host.Memory
 		scan(t, d.CmdArgs, map[string]any{
 			"limit": &m.Limit, "ceiling": &m.Ceiling, "used": &m.Used, "services": &m.Services, "shared": &m.SharedInUse,
-			"names": &m.Names, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
+			"unwritten": &m.Unwritten, "names": &m.Names, "stalled": &m.Stalled, "disk": &s.host.DiskFree, "store": &s.host.Store,
 			"disk-used": &s.host.DiskUsed, "store-used": &s.host.StoreUsed,
 			"max-sandboxes": &s.host.MaxSandboxes,
 		})
+	case "slots":
+		scan(t, d.CmdArgs, map[string]any{"per-core": &s.policy.settings.SlotsPerCore, "express": &s.policy.settings.ExpressShare})
 	case "sandbox":
 		if d.Input == "" {
 			s.sandbox(t, d.CmdArgs)
@@ -205,7 +208,7 @@ func (s *script) apply(a Action) {
 		s.find(a.Sandbox).Held = NoReason
 	case SetPriority:
 		s.find(a.Sandbox).Priority = a.Priority
-		fmt.Fprint(&s.out, " to ", []string{"normal", "background", "throttled"}[a.Priority])
+		fmt.Fprint(&s.out, " to ", []string{"normal", "lowered", "background", "throttled"}[a.Priority])
 	case DropCache: // it takes no time to speak of
 	default:
 		s.find(a.Sandbox).Acting = a.Verb
@@ -245,6 +248,7 @@ func (s *script) ask(t *testing.T, args []datadriven.CmdArg) {
 	scan(t, args, map[string]any{
 		"name": &r.name, "kind": &request.Kind, "id": &id, "count": &request.Count, "bytes": &request.Bytes, "waited": &request.Waited,
 		"displaced": &request.Displaced, "files": &request.Files, "queues": &request.Queues, "within": &request.Within, "bounded": &request.Bounded,
+		"family": &request.Family, "gap": &request.Gap, "replayed": &request.Replayed,
 	})
 	request.Sandbox, r.sandbox = ID(id), ID(id)
 	var granted []Ticket

@@ -24,7 +24,7 @@ type Settings struct {
 	Window time.Duration
 	// MaxStall is the share of time stalled for memory above which new groups wait.
 	MaxStall float64
-	// MaxWait is how long a command or a wake may wait for its turn before new groups do.
+	// MaxWait is how long the queue of commands and wakes may be before new groups wait.
 	MaxWait time.Duration
 	// PauseReserve is kept from sandboxes, for the host to pause them with. It is never more than an eighth of the host.
 	PauseReserve uint64
@@ -39,6 +39,11 @@ type Settings struct {
 	TurnRate          uint64
 	// A turn is made longer by the time for which its sandbox is hindered, up to MaxOvertime.
 	MaxOvertime time.Duration
+	// A command of a family that has had none is expected to add FirstGrowth to private memory, but LeastGrowers of those may always
+	// run. Less than LeastGrowth counts as nothing. One that has not grown for GrowthPause is taken to be done with that.
+	FirstGrowth, LeastGrowth uint64
+	LeastGrowers             int
+	GrowthPause              time.Duration
 	// EndAfter is how long sandboxes that cannot be captured may keep the host frozen.
 	EndAfter time.Duration
 	// Interval is the time between two rounds of the host's cheap actions, and between two commands on a host that is
@@ -70,16 +75,24 @@ type Settings struct {
 	// LongestHold is after how long a smaller one is moved all the same, if a call waits for it.
 	LongestHold time.Duration
 
-	// A host runs SlotsPerCore commands for each core, as they spend some of their time waiting for pages.
-	SlotsPerCore float64
+	// A host has SlotsPerCore slots for each core, and at least MinSlots: a command counts in full until it has been measured.
+	SlotsPerCore, MinSlots float64
+	// It has ExpressShare as many again, for sandboxes whose commands have lately used no more than QuickCPU each.
+	ExpressShare float64
+	QuickCPU     time.Duration
+	// While cores are busy a command gives way after QuickTime. Those that are furthest behind do not, up to FavouredShare of the cores.
+	QuickTime     time.Duration
+	FavouredShare float64
 	// A command is long-running after SlotTime, or later if many are. Until it is measured it fills a slot, for SlotIdle at most.
 	SlotTime, SlotIdle time.Duration
 	// A command with a bound on lost time keeps others like it waiting for BoundedTime at most, as it may never end.
 	BoundedTime time.Duration
 	// Starting a sandbox on a busy host is taken to cost a core StartTime. A fork may overrun its caller's time by StartSlack.
 	StartTime, StartSlack time.Duration
+	// ReplayShare is the share of the cores that replayed commands may have beside others.
+	ReplayShare float64
 	// A group waits for its slowest rollout. So a command queues as if it had come earlier by the time that its
-	// sandbox's commands have taken so far, up to MaxHeadStart.
+	// sandbox's commands have taken so far, up to MaxHeadStart. Waits for offloads count for up to three times as much again.
 	MaxHeadStart time.Duration
 
 	// A sandbox of the usual weight that has used more CPU time than CPUBurst, fading over CPUWindow, gives way to others.
@@ -108,6 +121,11 @@ func Defaults() Settings {
 		TurnRate:     64 << 20,
 		Interval:     250 * time.Millisecond,
 
+		FirstGrowth:  192 << 20,
+		LeastGrowth:  32 << 20,
+		LeastGrowers: 6,
+		GrowthPause:  time.Second,
+
 		SettleTime:       100 * time.Millisecond,
 		RetryAfter:       2 * time.Second,
 		MinPark:          1 << 20,
@@ -126,11 +144,18 @@ func Defaults() Settings {
 
 		SlotTime:     3 * time.Second,
 		SlotIdle:     400 * time.Millisecond,
-		SlotsPerCore: 1.5,
+		SlotsPerCore: 2,
+		MinSlots:     6,
 		BoundedTime:  2 * time.Minute,
 		StartTime:    100 * time.Millisecond,
+		ReplayShare:  0.25,
 		StartSlack:   500 * time.Millisecond,
 		MaxHeadStart: 6 * time.Second,
+
+		ExpressShare:  0.5,
+		QuickCPU:      25 * time.Millisecond,
+		QuickTime:     75 * time.Millisecond,
+		FavouredShare: 0.25,
 
 		CPUBurst:  4 * time.Second,
 		CPUWindow: 30 * time.Second,

@@ -13,12 +13,17 @@ import (
 // One that computes for long keeps its slot, or long commands would pile up. But it may never end, so a third of the
 // slots are always open to new commands. And one sandbox may fill them all, so another's first command passes its queue.
 //
+// A quick command would wait many times its length for a slot. Nobody can tell it from a slow one beforehand, so further slots are kept
+// for sandboxes that have lately had only quick ones, or none. A wrong guess takes up one of those, so it starves nobody.
+//
 // Commands with a bound on lost time all have a raised CPU weight, so they would take time from each other, and be
 // interrupted. Such a command therefore also waits until the others that have a bound leave it a whole core (journal/max-lost.md).
 
 // A slotUse counts slots, by whether their commands are recent or long-running.
 type slotUse struct {
 	recent, long float64
+	// express counts the commands that have express slots, until they are long.
+	express float64
 	// bounded is how many cores are wanted by the sandboxes in which a command with a bound runs.
 	bounded float64
 	// first counts at most one slot for each sandbox.
@@ -37,9 +42,19 @@ type slotHistory struct {
 	use           slotUse
 }
 
-// slots is how many the host has. A small host has more than its share, since a command counts in full until it has been
-// measured, and may be waiting for the store meanwhile.
-func (p *Policy) slots() float64 { return float64(max(4, p.sample.Cores)) * p.settings.SlotsPerCore }
+// slots is how many ordinary ones the host has.
+func (p *Policy) slots() float64 {
+	return max(float64(p.sample.Cores)*p.settings.SlotsPerCore, p.settings.MinSlots)
+}
+
+// expressIsFree gives a sandbox one express slot at most. Once others have waited for long, it must have shown that it is quick.
+func (p *Policy) expressIsFree(now time.Duration, r *request) bool {
+	if r.Bounded || p.queue.slots.express+1 > p.settings.ExpressShare*p.slots() {
+		return false
+	}
+	h := p.historyOf(r.Sandbox)
+	return len(h.slots.holders) == 0 && p.isQuick(r.Sandbox) && (now >= p.queue.behindUntil || h.cpu.commands >= 1)
+}
 
 func (p *Policy) slotIsFree(r *request) bool {
 	use, slots := p.queue.slots, p.slots()
@@ -55,14 +70,16 @@ func (p *Policy) slotIsFree(r *request) bool {
 // computes reports whether the sandbox's commands fill the better part of a slot.
 func (h *slotHistory) computes() bool { return math.Round(h.use.first) == 1 }
 
-// waitsForHost is false for a command that queues behind its own sandbox's, which says nothing about the host's load.
+// waitsForHost is false for a command that queues behind its own sandbox's, or is replayed, which says nothing about the host's load.
 func (p *Policy) waitsForHost(r *request) bool {
-	return r.Kind == Wake || r.Kind == Command && (r.why != CoresBusy || !p.historyOf(r.Sandbox).slots.computes())
+	return r.Kind == Wake || r.Kind == Command && !r.Replayed && (r.why != CoresBusy || !p.historyOf(r.Sandbox).slots.computes())
 }
 
 // takeSlot is for a command that has been granted.
 func (p *Policy) takeSlot(r *request) {
 	h := &p.historyOf(r.Sandbox).slots
+	r.express = r.express || !p.slotIsFree(r)
+	p.historyOf(r.Sandbox).cpu.commands++
 	h.holders = append(h.holders, r)
 	h.detachedUntil = r.grantedAt + p.settings.SlotTime
 	r.unmeasuredUntil = r.grantedAt + p.settings.SlotIdle
@@ -85,9 +102,12 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 		if r.unmeasuredUntil != 0 {
 			kind = &unmeasured
 		}
-		if r.long {
+		switch {
+		case r.long:
 			kind.long++
-		} else {
+		case r.express:
+			kind.express++
+		default:
 			kind.recent++
 		}
 		if r.Bounded && now-r.grantedAt < p.settings.BoundedTime {
@@ -98,19 +118,21 @@ func (p *Policy) countSlots(now time.Duration, h *slotHistory) {
 		measured.recent += float64(max(h.running-len(h.holders), 0))
 	}
 	measured.recent = min(measured.recent, h.demand)
-	measured.long = min(measured.long, h.demand-measured.recent)
+	measured.express = min(measured.express, h.demand-measured.recent)
+	measured.long = min(measured.long, h.demand-measured.recent-measured.express)
 
 	if measured.bounded > 0 { // the raised weight is the whole sandbox's
 		measured.bounded = h.demand
 	}
 
-	use := slotUse{recent: unmeasured.recent + measured.recent, long: unmeasured.long + measured.long}
+	use := slotUse{recent: unmeasured.recent + measured.recent, long: unmeasured.long + measured.long, express: unmeasured.express + measured.express}
 	use.first = min(use.recent+use.long, 1)
 	// One grader that never ends must leave a core to the others.
 	use.bounded = min(unmeasured.bounded+measured.bounded, float64(max(p.sample.Cores-1, 1)))
 	p.queue.slots.first += use.first - h.use.first
 	p.queue.slots.bounded += use.bounded - h.use.bounded
 	p.queue.slots.recent += use.recent - h.use.recent
+	p.queue.slots.express += use.express - h.use.express
 	p.queue.slots.long += use.long - h.use.long
 	h.use = use
 }

@@ -3,8 +3,8 @@
 //
 // Invariants:
 //   - An upload is open in the ledger before its first byte is written, and until Close or a commit closes it (rule 2).
-//   - A Flush may move what was added to another upload. So ID and Saved.Root are read only after it, or once CanMove is false.
-//   - Nothing reads an added root's scratch once Add and Flush have returned.
+//   - Move and Flush may change a Saved.Root that is not stored yet. One that is stored stays as it is.
+//   - Nothing reads an added root's scratch once Add, Move and Flush have returned.
 //
 // Its locks are leaves.
 package save
@@ -50,7 +50,7 @@ type Pipeline struct {
 	config Config
 	// spare has uploads that are open and unused, so that a save waits for etcd once.
 	spare      chan pack.UploadID
-	resender   resender
+	renames    blob.Renames
 	unfinished unfinishedUploads
 }
 
@@ -89,17 +89,10 @@ type Options struct {
 	Hurry bool
 	// Bulk is for many roots that will not be read here soon. See pack.Uploader.Grow.
 	Bulk bool
+	// Movable has what a late pack holds written again. The caller keeps each root's scratch until Flush, and names the root there.
+	Movable bool
 	// Shared is for what many hosts will want.
 	Shared bool
 	// Store, if set, takes the place of the pipeline's.
 	Store blob.Store
-}
-
-// Begin returns a new upload.
-func (p *Pipeline) Begin(ctx context.Context, options Options) (*Upload, error) {
-	a, err := p.begin(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	return &Upload{pipeline: p, options: options, attempt: a}, nil
 }

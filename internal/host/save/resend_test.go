@@ -74,7 +74,7 @@ func saveOften(t *testing.T, store *slowDisks, n int) {
 	}
 	p := New(Config{Ledger: hostLedger{records, self}, Store: store, Chunks: scratch, Check: context.Context.Err, Written: func(uint64) {}})
 	for range n {
-		up, openErr := p.Begin(ctx, Options{})
+		up, openErr := p.Begin(ctx, Options{Movable: true})
 		saved, addErr := up.Add(ctx, root)
 		if err := errors.Join(openErr, addErr, up.Flush(ctx, &saved)); err != nil {
 			t.Fatal(err)

@@ -30,18 +30,18 @@ type unfinishedUpload struct {
 	expiry    *time.Timer
 }
 
-// Resume returns the upload in which some of those sandboxes were last being saved, or else a new one.
+// Resume returns the upload in which some of those sandboxes were last being saved, or else a new one. It is movable.
 func (p *Pipeline) Resume(ctx context.Context, sandboxes ...string) (*Upload, error) {
 	up := p.unfinished.take(func(u *unfinishedUpload) bool {
 		return slices.ContainsFunc(sandboxes, func(id string) bool { return slices.Contains(u.sandboxes, id) })
 	})
 	if up == nil {
-		return p.Begin(ctx, Options{Bulk: len(sandboxes) > 1})
+		return p.Begin(ctx, Options{Bulk: len(sandboxes) > 1, Movable: true})
 	}
 	// What has failed the last try may have taken its packs too.
 	err := p.config.Check(ctx)
 	if err == nil {
-		err = up.attempt.Verify(ctx)
+		err = up.uploader.Verify(ctx)
 	}
 	switch {
 	case errors.Is(err, pack.ErrLost):
@@ -51,7 +51,7 @@ func (p *Pipeline) Resume(ctx context.Context, sandboxes ...string) (*Upload, er
 		up.KeepFor(slices.Clone(sandboxes)...)
 		return nil, err
 	}
-	up.attempt.Retry()
+	up.uploader.Retry()
 	return up, nil
 }
 

@@ -9,14 +9,8 @@ import (
 
 // An Upload takes roots to the store. Flush, Close and KeepFor must run alone.
 type Upload struct {
-	pipeline *Pipeline
-	options  Options
-	attempt  *attempt
-}
-
-// An attempt is one upload of the ledger. A late Flush makes more than one (resend.go).
-type attempt struct {
-	*pack.Uploader
+	pipeline      *Pipeline
+	uploader      *pack.Uploader
 	rewriter      *snapshot.Rewriter
 	id            pack.UploadID
 	closed, ended bool
@@ -29,17 +23,20 @@ type Saved struct {
 
 	captured snapshot.Root
 	known    []snapshot.Root
+	// earlier has its versions that need a late pack (resend.go).
+	earlier []snapshot.Root
 }
 
-func (p *Pipeline) begin(ctx context.Context, options Options) (a *attempt, err error) {
+// Begin returns a new upload.
+func (p *Pipeline) Begin(ctx context.Context, options Options) (u *Upload, err error) {
 	if err := p.config.Check(ctx); err != nil {
 		return nil, err
 	}
-	a = new(attempt)
+	u = &Upload{pipeline: p}
 	select {
-	case a.id = <-p.spare:
+	case u.id = <-p.spare:
 	default:
-		if a.id, err = p.config.Ledger.OpenUpload(ctx); err != nil {
+		if u.id, err = p.config.Ledger.OpenUpload(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -50,49 +47,55 @@ func (p *Pipeline) begin(ctx context.Context, options Options) (a *attempt, err 
 	if options.Shared {
 		uploader = pack.NewSharedUploader
 	}
-	if a.Uploader = uploader(store, a.id, p.config.Keep); options.Bulk {
-		a.Grow()
+	u.uploader = uploader(store, u.id, p.config.Keep)
+	if options.Bulk {
+		u.uploader.Grow()
 	}
-	a.rewriter = snapshot.NewRewriter(p.config.Chunks, a.Uploader, pack.ID.IsScratch)
-	a.rewriter.Hurry, a.rewriter.MostUploads = options.Hurry, mostUploads
-	return a, nil
-}
-
-func (p *Pipeline) end(a *attempt) {
-	if a.ended {
-		return
+	u.rewriter = snapshot.NewRewriter(p.config.Chunks, u.uploader, pack.ID.IsScratch)
+	u.rewriter.Hurry, u.rewriter.MostUploads = options.Hurry, mostUploads
+	if options.Movable {
+		u.uploader.PassOverLate(&p.renames)
+		u.rewriter.Avoid = u.uploader.IsLate
 	}
-	a.ended = true
-	a.Abort()
-	p.config.Written(uint64(a.Bytes()))
-	if !a.closed {
-		p.config.Ledger.CloseUpload(a.id)
-	}
+	return u, nil
 }
 
 // Add moves a root out of scratch. It stores nothing that known has already, so a commit must find those unchanged.
 func (u *Upload) Add(ctx context.Context, root snapshot.Root, known ...snapshot.Root) (Saved, error) {
-	moved, err := u.attempt.rewriter.Rewrite(ctx, root, known...)
-	return Saved{moved, root, known}, err
+	moved, err := u.rewriter.Rewrite(ctx, root, known...)
+	return Saved{Root: moved, captured: root, known: known}, err
 }
 
 // ID names the upload to the ledger.
-func (u *Upload) ID() pack.UploadID { return u.attempt.id }
+func (u *Upload) ID() pack.UploadID { return u.id }
 
-// Bytes is the size of its packs so far.
-func (u *Upload) Bytes() int64 { return u.attempt.Bytes() }
+// Bytes is the size of its packs so far. What was written twice counts once.
+func (u *Upload) Bytes() int64 { return u.uploader.Bytes() - u.uploader.LateBytes() }
+
+// Unstored is as for a pack.Uploader.
+func (u *Upload) Unstored() int64 { return u.uploader.Unstored() }
 
 // IsQuick is as for a pack.Uploader.
-func (u *Upload) IsQuick() bool { return u.attempt.IsQuick() }
+func (u *Upload) IsQuick() bool { return u.uploader.IsQuick() }
 
 // Cut starts to store all that has been added.
-func (u *Upload) Cut(ctx context.Context) error { return u.attempt.Cut(ctx) }
+func (u *Upload) Cut(ctx context.Context) error { return u.uploader.Cut(ctx) }
 
 // Stored reports whether a root's packs are all in the store, so that it may be committed.
-func (u *Upload) Stored(s Saved) bool { return u.attempt.Stored(s.Root.Packs) }
+func (u *Upload) Stored(s Saved) bool { return u.uploader.Stored(s.Root.Packs) }
 
 // NoteClosed says that a commit has closed the upload in the ledger.
-func (u *Upload) NoteClosed() { u.attempt.closed = true }
+func (u *Upload) NoteClosed() { u.closed = true }
 
 // Close ends the upload. It may be called again.
-func (u *Upload) Close() { u.pipeline.end(u.attempt) }
+func (u *Upload) Close() {
+	if u.ended {
+		return
+	}
+	u.ended = true
+	u.uploader.Abort()
+	u.pipeline.config.Written(uint64(u.uploader.Bytes()))
+	if !u.closed {
+		u.pipeline.config.Ledger.CloseUpload(u.id)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,8 @@ const (
 	ceilingVariable  = "FORKYARD_CEILING_CGROUP"
 	wholeVariable    = "FORKYARD_HOST_CGROUP"
 	servicesVariable = "FORKYARD_SERVICES_CGROUP"
+	ownVariable      = "FORKYARD_WARDEN_CGROUP"
+	nameVariable     = "FORKYARD_HOST_CGROUP_NAME"
 	firstInherited   = 3
 )
 
@@ -28,6 +31,8 @@ type Daemon struct {
 	Listener net.Listener
 	// Ceiling holds the sandboxes, Services the host's own processes, and Whole both.
 	Ceiling, Services, Whole *cgroup.Group
+
+	images atomic.Pointer[cgroup.Group] // nil until it is needed
 }
 
 // InheritDaemon takes over what the warden handed to this process.

@@ -56,7 +56,7 @@ func makeGroups(own *cgroup.Group, name string, config Config) (g *groups, err e
 	}
 	if err == nil {
 		err = errors.Join(
-			g.whole.SetCeiling(whole),
+			g.whole.SetCeiling(whole-whole/imagesShare),
 			g.sandboxes.SetCeiling(ceilingFor(config.Memory)),
 			g.sandboxes.SetProcesses(config.Processes),
 			// Every sandbox waits for the daemon and lazyfs, and so does the fence.

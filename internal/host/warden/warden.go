@@ -81,11 +81,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	// The name is fixed so that whatever a killed warden left behind is found.
 	name := fmt.Sprintf("forkyard-%.6x", sha256.Sum256([]byte(config.Dir)))
+	if err := errors.Join(os.Setenv(ownVariable, own.Name()), os.Setenv(nameVariable, name)); err != nil {
+		return err
+	}
 	lineage, err := newLineage()
 	if err != nil {
 		return err
 	}
 	defer lineage.file.Close()
+	defer func() { err = errors.Join(err, removeImagesGroup(own, name)) }()
 	defer lineage.dropBequests()
 	for {
 		started := time.Now()

@@ -179,6 +179,9 @@ func request(txn Txn) *pb.TxnRequest {
 		if c.MinVersion > 0 {
 			cmp.Result, cmp.Target = pb.Compare_GREATER, pb.Compare_VERSION
 			cmp.TargetUnion = &pb.Compare_Version{Version: c.MinVersion - 1}
+		} else if c.Above != "" {
+			cmp.Result, cmp.Target = pb.Compare_GREATER, pb.Compare_VALUE
+			cmp.TargetUnion = &pb.Compare_Value{Value: []byte(c.Above)}
 		}
 		req.Compare = append(req.Compare, cmp)
 	}

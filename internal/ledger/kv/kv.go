@@ -66,9 +66,10 @@ type Txn struct {
 // Cmp is a condition on one key.
 type Cmp struct {
 	Key string
-	// If MinVersion is set, the key must have been put at least that often.
+	// If MinVersion is set, the key must have been put at least that often. If Above is, it must have a value that sorts after that.
 	// Otherwise it must have been last put at Rev, or be absent if Rev is zero.
 	MinVersion, Rev int64
+	Above           string
 }
 
 // Unchanged holds if key was last put at rev.
@@ -84,6 +85,9 @@ func Exists(key string) Cmp { return Cmp{Key: key, MinVersion: 1} }
 func (c Cmp) Holds(p Pair) bool {
 	if c.MinVersion > 0 {
 		return p.Version >= c.MinVersion
+	}
+	if c.Above != "" {
+		return string(p.Value) > c.Above
 	}
 	return p.Rev == c.Rev
 }

@@ -49,8 +49,8 @@ func (g generator) txn(nested bool) (txn kv.Txn) {
 	for range g.IntN(3) {
 		key := g.key()
 		txn.If = append(txn.If, []kv.Cmp{
-			kv.Absent(key), kv.Exists(key), kv.Unchanged(key, g.rev-g.Int64N(3)), {Key: key, MinVersion: 2},
-		}[g.IntN(4)])
+			kv.Absent(key), kv.Exists(key), kv.Unchanged(key, g.rev-g.Int64N(3)), {Key: key, MinVersion: 2}, {Key: key, Above: "4"},
+		}[g.IntN(5)])
 	}
 	for range g.IntN(4) {
 		ops := []kv.Op{kv.Put(g.key(), fmt.Append(nil, g.Int())), kv.Delete(g.key())}

@@ -3,7 +3,7 @@
 // Invariants:
 //   - Every group is made beneath Own, and so stays within the limits that this process was started under.
 //   - A Group behaves the same on both versions. No other package knows which one is in use.
-//   - A Group holds no descriptor, so it can be named to another process and costs nothing to keep.
+//   - A Group can be named to another process. Unless it is told to KeepOpen it holds no descriptor, and costs nothing to keep.
 //   - Reading a counter of a group that has been removed gives zero, not an error.
 //
 // Lock order: Kills.mu, Overruns.mu, Group.mu. Spares.mu is never held with another.
@@ -31,8 +31,7 @@ import (
 // Controllers are the cgroup v1 controllers that every group is made in.
 var Controllers = []string{"memory", "pids", "cpu", "cpuacct", "freezer"}
 
-// A Group is one control group, in every hierarchy that matters. It holds no
-// descriptors and is safe for concurrent use.
+// A Group is one control group, in every hierarchy that matters. It is safe for concurrent use.
 type Group struct {
 	v2     bool
 	dirs   map[string]string // by controller; on v2 they are all the same
@@ -45,11 +44,13 @@ type Group struct {
 	// released is set when the directories pass to another Group. To this one they are then gone.
 	mu       sync.RWMutex
 	released bool
+	// open has descriptors by the names of their files. See KeepOpen.
+	open map[string]int
 }
 
 // counters are the counts that the kernel cannot reset.
 type counters struct {
-	cpuMicros    uint64
+	cpu          time.Duration
 	refusedForks uint64
 }
 
@@ -187,8 +188,10 @@ func (c *Group) Kill(ctx context.Context) error {
 }
 
 // PIDs lists the processes in c itself.
-func (c *Group) PIDs() (pids []int) {
-	procs, _ := c.read("freezer", "cgroup.procs") // the group may be gone
+func (c *Group) PIDs() []int { return c.ids("cgroup.procs") }
+
+func (c *Group) ids(file string) (pids []int) {
+	procs, _ := c.read("freezer", file) // the group may be gone
 	for word := range strings.FieldsSeq(procs) {
 		if pid, _ := strconv.Atoi(word); pid > 0 {
 			pids = append(pids, pid)
@@ -252,6 +255,7 @@ func (c *Group) descendants() []*Group {
 // Remove deletes c and the groups beneath it, which must hold no live process.
 // A group that is already gone is no error.
 func (c *Group) Remove() error {
+	c.closeFiles()
 	var errs []error
 	for _, dir := range c.distinct() {
 		errs = append(errs, removeGroup(dir))
@@ -300,12 +304,17 @@ func (c *Group) write(controller, file, value string) error {
 
 // read and writeFile avoid package os, which would register each file with the poller.
 func (c *Group) read(controller, file string) (string, error) {
-	path := c.dirs[controller] + "/" + file
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if c.released {
-		return "", &fs.PathError{Op: "open", Path: path, Err: unix.ENOENT}
+		return "", &fs.PathError{Op: "open", Path: c.dirs[controller] + "/" + file, Err: unix.ENOENT}
 	}
+	if fd, ok := c.open[file]; ok {
+		if text, whole := readAgain(fd); whole {
+			return text, nil
+		}
+	}
+	path := c.dirs[controller] + "/" + file
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return "", &fs.PathError{Op: "open", Path: path, Err: err}

@@ -234,13 +234,16 @@ func (c *Group) RefusedForks() uint64 {
 	return less(field(text, "max"), c.inherited.refusedForks)
 }
 
-// CPUMicros returns the CPU time used beneath c.
-func (c *Group) CPUMicros() uint64 {
+// CPUMicros is CPUTime in microseconds.
+func (c *Group) CPUMicros() uint64 { return uint64(c.CPUTime().Microseconds()) }
+
+// CPUTime returns the CPU time used beneath c.
+func (c *Group) CPUTime() time.Duration {
 	if c.v2 {
 		stat, _ := c.read("cpu", "cpu.stat") // a removed group has used none
-		return less(field(stat, "usage_usec"), c.inherited.cpuMicros)
+		return max(time.Duration(field(stat, "usage_usec"))*time.Microsecond-c.inherited.cpu, 0)
 	}
-	return less(c.number("cpuacct", "cpuacct.usage")/1000, c.inherited.cpuMicros)
+	return max(time.Duration(c.number("cpuacct", "cpuacct.usage"))-c.inherited.cpu, 0)
 }
 
 // OOMKills counts the processes of c that were killed for want of memory.

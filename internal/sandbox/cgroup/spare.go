@@ -13,7 +13,8 @@ import (
 const maxLeftover = 256 << 10
 
 // A spare that is still charged largeLeftover after settleTime, when its mounts have gone, is reclaimed even if memory
-// is not short. Smaller ones are not worth the page cache that others would lose.
+// is not short. Smaller ones are not worth the page cache that others would lose, and nor is one that has more of that than of names:
+// it has read the files that its relatives will want. See journal/real-tasks.md.
 const largeLeftover, settleTime = 8 << 20, time.Second
 
 // maxSpares bounds the groups that wait for their charges to go.
@@ -42,7 +43,7 @@ func (s *Spares) Child(parent *Group, name string) (*Group, error) {
 		return parent.Child(name)
 	}
 	spare.parent = parent
-	spare.inherited = counters{cpuMicros: spare.CPUMicros(), refusedForks: spare.RefusedForks()}
+	spare.inherited = counters{cpu: spare.CPUTime(), refusedForks: spare.RefusedForks()}
 	return spare, nil
 }
 
@@ -52,6 +53,7 @@ func (s *Spares) Release(group *Group) error {
 	group.mu.Lock()
 	group.released = true
 	group.mu.Unlock()
+	group.closeFiles()
 	if killed { // that count cannot be reset
 		return group.Remove()
 	}
@@ -61,7 +63,10 @@ func (s *Spares) Release(group *Group) error {
 	}
 	s.put(spare)
 	if spare.Names() > largeLeftover {
-		time.AfterFunc(settleTime, func() { spare.reclaimLeftover(largeLeftover) })
+		time.AfterFunc(settleTime, func() {
+			memory, _ := spare.Memory() // a group that has gone has no names either
+			spare.reclaimLeftover(max(largeLeftover, memory.Total-memory.Private))
+		})
 	}
 	return nil
 }

@@ -1,19 +1,9 @@
 package cgroup
 
-import (
-	"os"
-	"strconv"
-)
-
-// ThreadIDs lists the threads of the processes in c itself.
-func (c *Group) ThreadIDs() (threads []int) {
-	for _, pid := range c.PIDs() {
-		tasks, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task") // the process may have ended
-		for _, task := range tasks {
-			if id, err := strconv.Atoi(task.Name()); err == nil {
-				threads = append(threads, id)
-			}
-		}
+// ThreadIDs lists the threads in c itself that have not exited.
+func (c *Group) ThreadIDs() []int {
+	if c.v2 {
+		return c.ids("cgroup.threads")
 	}
-	return threads
+	return c.ids("tasks")
 }

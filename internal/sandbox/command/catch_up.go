@@ -113,5 +113,5 @@ func (t *Table) work(ctx context.Context, r *Run, within time.Duration) (busy, d
 	}
 	ctx, cancel := context.WithTimeout(ctx, stall.Tolerated)
 	defer cancel()
-	return false, len((&process.TimerWatch{Thorough: true}).Due(ctx, r.Processes, within)) > 0
+	return false, len((&process.TimerWatch{Thorough: true}).Due(ctx, r.Processes, 0, within)) > 0
 }

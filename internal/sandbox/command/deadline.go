@@ -98,7 +98,7 @@ func (c *command) stalled() *api.Stalled {
 	if c.account != nil {
 		withJobs += c.account.AnyCommandHeld().Microseconds()
 	}
-	stalled.SinceStartUs = max(lost.Excused().Microseconds(), withJobs)
+	stalled.SinceStartUs = max(lost.Taken().Microseconds(), withJobs)
 	stalled.ConnectionCut = c.Stalled.GetConnectionCut()
 	return stalled
 }
@@ -116,6 +116,7 @@ func lostOf(stalled *api.Stalled) stall.Lost {
 		for cause, us := range causeFields(stalled) {
 			lost.By[cause] = time.Duration(*us) * time.Microsecond
 		}
+		lost.Brief = max(time.Duration(stalled.SinceStartUs)*time.Microsecond-lost.Excused(), 0)
 	}
 	return lost
 }

@@ -105,7 +105,7 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 	saved = &CommandTable{
 		Owner: t.ID, Keys: slices.Clone(t.keys), OldKeys: uint64(t.oldKeys), AgedAtNs: t.agedAt, LastStream: t.lastStream,
 		Log: t.log.encoded, LogDropped: t.log.dropped, Marks: slices.Clone(t.marks), OwedNs: int64(t.debt.left(t.now())),
-		SavedAtUnixNs: time.Now().UnixNano(), Unreported: t.unreportedLocked(),
+		SavedAtUnixNs: time.Now().UnixNano(), Unreported: t.unreportedLocked(), Calls: t.Numbers.last.Load(),
 	}
 	saved.OomKills, saved.RefusedForks = t.limitsMetLocked()
 	var unfollowed []savedPart

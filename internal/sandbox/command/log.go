@@ -260,3 +260,11 @@ func (t *Table) hintFor(c *CommandState) string {
 	}
 	return "The sandbox's network is closed, as it is by default. Open it with `--network open`, or `network=True` in Python."
 }
+
+// RanSince reports whether a command was running at the capture, or had ended after that time on the sandbox's monotonic clock.
+// One that was left in the background counts only from its start, as it may be a server.
+func (saved *CommandTable) RanSince(ns int64) bool {
+	return slices.ContainsFunc(saved.GetCommands(), func(c *CommandState) bool {
+		return max(c.StartedNs, c.EndedNs) > ns || c.Exit == nil && !c.Background
+	})
+}

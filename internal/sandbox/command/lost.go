@@ -227,7 +227,7 @@ func (saved *CommandTable) ForgetTotals() {
 	if saved == nil { // as for the trial of a park
 		return
 	}
-	saved.Unreported = nil
+	saved.Unreported, saved.Calls = nil, 0
 	for _, c := range saved.Commands {
 		if c.Bound != nil && c.Exit == nil {
 			interrupt(c.Stalled, boundNotSaved)

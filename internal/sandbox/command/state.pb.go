@@ -48,7 +48,9 @@ type CommandTable struct {
 	OomKills     uint64 `protobuf:"varint,180,opt,name=oom_kills,json=oomKills,proto3" json:"oom_kills,omitempty"`
 	RefusedForks uint64 `protobuf:"varint,181,opt,name=refused_forks,json=refusedForks,proto3" json:"refused_forks,omitempty"`
 	// From level 4 on.
-	Unreported    *Unreported `protobuf:"bytes,200,opt,name=unreported,proto3" json:"unreported,omitempty"`
+	Unreported *Unreported `protobuf:"bytes,200,opt,name=unreported,proto3" json:"unreported,omitempty"`
+	// From level 4 on: how many calls its owner has numbered.
+	Calls         uint64 `protobuf:"varint,230,opt,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *CommandTable) GetUnreported() *Unreported {
 		return x.Unreported
 	}
 	return nil
+}
+
+func (x *CommandTable) GetCalls() uint64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
 }
 
 // Unreported is what the platform has taken from a sandbox since the last result that a caller was sent.
@@ -859,7 +868,7 @@ var File_internal_sandbox_command_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xf4\x03\n" +
+	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x8b\x04\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -879,7 +888,8 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\rrefused_forks\x18\xb5\x01 \x01(\x04R\frefusedForks\x12=\n" +
 	"\n" +
 	"unreported\x18\xc8\x01 \x01(\v2\x1c.forkyard.sandbox.UnreportedR\n" +
-	"unreported\"L\n" +
+	"unreported\x12\x15\n" +
+	"\x05calls\x18\xe6\x01 \x01(\x04R\x05calls\"L\n" +
 	"\n" +
 	"Unreported\x12\x17\n" +
 	"\alost_us\x18\x01 \x01(\x03R\x06lostUs\x12%\n" +

@@ -33,8 +33,9 @@ const (
 // daemon's end of their pipes, and outlasts any one jail.
 type Table struct {
 	Config
-	host *Host
-	late lateWork
+	Numbers Numbers
+	host    *Host
+	late    lateWork
 	// resent is the last time that a request to a service was sent again.
 	resent atomic.Pointer[resend]
 	// waitingBodies is its part of the Host's.
@@ -169,6 +170,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.earlier = saved.GetUnreported().losses()
+	t.Numbers.restore(saved, t.ID)
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
 	if t.agedAt = t.now(); !child && saved != nil {
@@ -258,7 +260,10 @@ func (t *Table) Once(ctx context.Context, key string, f func(*Run) error) error 
 // once runs f, unless it has succeeded under this key before. An empty key is always new.
 func (t *Table) once(ctx context.Context, key string, f func() error) (err error) {
 	if key == "" {
-		return f()
+		if err = f(); err == nil {
+			t.Numbers.give(ctx, t.Level)
+		}
+		return err
 	}
 	hash := hashKey(key)
 	t.mu.Lock()
@@ -279,6 +284,7 @@ func (t *Table) once(ctx context.Context, key string, f func() error) (err error
 	if err == nil {
 		t.ageKeysLocked()
 		t.keys = append(t.keys, hash)
+		t.Numbers.give(ctx, t.Level)
 	}
 	t.notifyLocked()
 	return err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -56,7 +55,6 @@ type layer struct {
 	inodes      map[uint64]*inode     // by upper inode; see trackedByInode
 	indexed     map[uint64]*fileState // copies of lower files with several names, by their number in the tree
 	linked      map[uint64]*linkedTo  // the lower tree's files that have several names; nil until needed
-	began       int64                 // in nanoseconds of the wall clock
 	tree        snapshot.Tree
 	packs       []pack.ID
 	bytes       int64 // about the memory that it takes
@@ -128,7 +126,7 @@ func (d *Disk) capture(c *capture) (snapshot.Tree, error) {
 	if d.upper == nil {
 		return snapshot.Tree{}, ErrClosed
 	}
-	c.Disk, c.most, c.next = d, maxMetadata, &layer{inodes: make(map[uint64]*inode), began: time.Now().UnixNano()}
+	c.Disk, c.most, c.next = d, maxMetadata, &layer{inodes: make(map[uint64]*inode)}
 	c.ctx, c.fail = context.WithCancelCause(c.ctx)
 	defer c.fail(nil)
 	c.check(c.run())
@@ -165,7 +163,6 @@ func (d *Disk) remember(next *layer) {
 		scratch.Release(d.last.packs)
 	}
 	d.last = next
-	d.capturedAt.Store(next.began)
 }
 
 func (c *capture) run() (err error) {

@@ -52,8 +52,7 @@ type Disk struct {
 	reading    atomic.Bool // see Capturing
 	failed     atomic.Bool // see TakeFailure
 	everFailed atomic.Bool
-	last       *layer       // as of the last Capture
-	capturedAt atomic.Int64 // last.began
+	last       *layer // as of the last Capture
 	// reserved is the highest number that Reserve was given, and steered the one above which it has ext4 go on.
 	reserved, steered uint64
 
@@ -91,7 +90,9 @@ func (p *Pool) attach(ctx context.Context, tree snapshot.Tree, size int64, users
 		return nil, err
 	}
 	d := &Disk{pool: p, tree: tree, lower: lower, overlay: -1, last: new(layer)}
-	if d.upper, err = p.take(shapeFor(size, tree.MaxIno())); err != nil {
+	shape := shapeFor(size, tree.MaxIno())
+	shape.clones = lower.MayHaveLargeFiles
+	if d.upper, err = p.take(shape); err != nil {
 		return nil, errors.Join(fmt.Errorf("disk: make upper layer: %w", err), lower.Close())
 	}
 	d.device = d.upper.device
@@ -158,6 +159,7 @@ func (d *Disk) mount(users *os.File, topBit bool) error {
 		return err
 	}
 	d.rootTime = st.Ctim
+	d.pool.temporaries.watch(d.upper)
 	d.numbers = d.upper.steer(d.tree.MaxIno())
 	return nil
 }
@@ -294,6 +296,7 @@ func (d *Disk) Close() error {
 		return nil
 	}
 	failures().watch(d.upper.number, nil)
+	d.upper.giveUpClones()
 	d.pool.discard(d.upper, d.overlay)
 	d.remember(new(layer))
 	d.upper = nil

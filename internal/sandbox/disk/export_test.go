@@ -20,6 +20,9 @@ func (d *Disk) QueueLength() ([]byte, error) {
 // RestoreQueue does what closing does to the device, which here stays ours to look at.
 func (d *Disk) RestoreQueue() { d.upper.queue.restore() }
 
+// IsServed reports whether the disk's image can share blocks.
+func (d *Disk) IsServed() bool { return d.upper.served != nil }
+
 // Layer identifies the disk's upper layer.
 func (d *Disk) Layer() any { return d.upper }
 

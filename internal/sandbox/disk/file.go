@@ -102,12 +102,21 @@ func (c *capture) readFile(dir int, name string, st *unix.Stat_t, old *fileState
 		}
 		return &fileState{stamp: stampOf(st), entry: e}, nil
 	}
-	if c.outline {
-		e.Data = snapshot.Blob{}
-	} else if old != nil {
-		e.Data = old.entry.Data
+	var shared cloned
+	if m.copied && !c.outline {
+		if shared, err = c.upper.findCloned(fd, st.Size); err != nil {
+			return nil, err
+		}
 	}
-	if e.Data, err = c.readContents(fd, st.Size, e.Data); err != nil {
+	switch {
+	case c.outline:
+		e.Data = snapshot.Blob{}
+	case old != nil:
+		e.Data = old.entry.Data
+	case shared.ranges != nil:
+		e.Data = shared.original
+	}
+	if e.Data, err = c.readContents(fd, st.Size, e.Data, shared); err != nil {
 		return nil, err
 	}
 	state := &fileState{entry: e, handle: handleOf(fd, st)}
@@ -132,8 +141,8 @@ func mayChangeUnseen(fd int) bool {
 	return unix.Cachestat(uint(fd), &unix.CachestatRange{}, &pages, 0) != nil || pages.Dirty+pages.Writeback > 0
 }
 
-// readContents stores a file, sharing what it can with base.
-func (c *capture) readContents(fd int, size int64, base snapshot.Blob) (snapshot.Blob, error) {
+// readContents stores a file, sharing what it can with base. It does not read what the file still has of an original.
+func (c *capture) readContents(fd int, size int64, base snapshot.Blob, shared cloned) (snapshot.Blob, error) {
 	editor := snapshot.Edit(c.pool.config.Chunks, c.sink, base)
 	if err := editor.Truncate(c.ctx, size); err != nil {
 		return snapshot.Blob{}, err
@@ -154,7 +163,7 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob) (snapshot
 		}
 		return write(c.ctx, off, buf[:n])
 	}
-	if size <= pieceSize {
+	if size <= pieceSize && shared.ranges == nil {
 		write = editor.Write
 		if err := copyPiece(0, size); err != nil {
 			return snapshot.Blob{}, err
@@ -162,6 +171,14 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob) (snapshot
 		return editor.Finish(c.ctx)
 	}
 
+	if shared.ranges != nil {
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) // or else it only reads ahead into the original
+	}
+	for _, r := range shared.ranges {
+		if err := editor.Copy(c.ctx, shared.original, r.Offset, r.Length); err != nil {
+			return snapshot.Blob{}, err
+		}
+	}
 	var group sync.WaitGroup
 	var done int64
 	c.check(dataRanges(fd, size, snapshot.SlotSize, func(start, end int64) error {
@@ -170,7 +187,16 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob) (snapshot
 			err = budget.Spend(c.ctx, bytesPerIsland)
 		}
 		for off := start; off < end && c.ctx.Err() == nil; off += pieceSize {
-			c.spawn(&group, func() error { return copyPiece(off, min(pieceSize, end-off)) })
+			changed := shared.outside(off, min(off+pieceSize, end))
+			if changed == nil {
+				continue
+			}
+			c.spawn(&group, func() (err error) {
+				for i := 0; i < len(changed) && err == nil; i++ {
+					err = copyPiece(changed[i].Offset, changed[i].Length)
+				}
+				return err
+			})
 		}
 		done = end
 		return errors.Join(err, c.ctx.Err())

@@ -37,13 +37,19 @@ type host struct {
 	t    testing.TB
 	pool *disk.Pool
 	size int64
+	// first stands in for the empty tree.
+	first snapshot.Tree
 }
 
 func newHost(t testing.TB) *host {
 	env := lazyfstest.Start(t)
 	pool := must(disk.NewPool(disk.Config{Dir: filepath.Join(env.Dir, "disks"), Files: env.Files, Chunks: env.Chunks, Scratch: env.Scratch, Warm: 4}))
 	t.Cleanup(func() { check(pool.Close()) })
-	return &host{env, t, pool, 10 << 30}
+	h := &host{Env: env, t: t, pool: pool, size: 10 << 30}
+	if strings.HasPrefix(t.Name(), servedTests) {
+		h.first = h.treeWithALargeFile()
+	}
+	return h
 }
 
 // A box is a disk as a sandbox has it.
@@ -54,6 +60,9 @@ type box struct {
 }
 
 func (h *host) attach(tree snapshot.Tree) *box {
+	if tree.IsEmpty() && !h.first.IsEmpty() {
+		tree = h.first
+	}
 	d := must(h.pool.Attach(h.t.Context(), tree, h.size))
 	b := &box{d, h, must(d.Mount())}
 	h.t.Cleanup(b.close)

@@ -22,8 +22,8 @@ const (
 
 const (
 	defaultWarm = 32
-	// maxStocks is how many sizes are kept ready. A cluster seldom uses more than one.
-	maxStocks = 4
+	// maxStocks is how many shapes are kept ready. A cluster seldom uses more than two.
+	maxStocks = 5
 	// surplusLife is how long reused layers are kept beyond what a stock wants, once no more arrive.
 	surplusLife = 5 * time.Second
 )
@@ -39,18 +39,22 @@ type Config struct {
 	Scratch *pack.Scratch
 	// Warm is the most upper layers of one size to keep ready. Zero means 32.
 	Warm int
+	// PlaceImageServer, if set, moves that process to where no limit on the sandboxes' memory applies to it.
+	PlaceImageServer func(pid int) error
 }
 
 // Pool makes disks. It keeps empty upper layers ready, since each takes milliseconds.
 type Pool struct {
-	mounts     mountPoints
-	filler     int // an empty tmpfs, which is a layer of every disk
-	config     Config
-	workers    chan struct{} // goroutines that captures may add to their own
-	deep       sync.Mutex    // held while scanning below shallowDepth, to bound open descriptors
-	discarding chan struct{} // unmounts under way, each of which takes a thread
-	background sync.WaitGroup
-	reads      *readLog
+	mounts      mountPoints
+	filler      int // an empty tmpfs, which is a layer of every disk
+	config      Config
+	workers     chan struct{} // goroutines that captures may add to their own
+	deep        sync.Mutex    // held while scanning below shallowDepth, to bound open descriptors
+	discarding  chan struct{} // unmounts under way, each of which takes a thread
+	background  sync.WaitGroup
+	reads       *readLog
+	temporaries *temporaries
+	images      imageServer
 
 	mu     sync.Mutex
 	stocks []*stock // least recently used first
@@ -96,12 +100,13 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, fmt.Errorf("disk: %w", err)
 	}
 	return &Pool{
-		filler:     filler,
-		mounts:     mounts,
-		config:     config,
-		reads:      newReadLog(),
-		workers:    make(chan struct{}, runtime.GOMAXPROCS(0)),
-		discarding: make(chan struct{}, 8),
+		filler:      filler,
+		mounts:      mounts,
+		config:      config,
+		reads:       newReadLog(),
+		temporaries: newTemporaries(),
+		workers:     make(chan struct{}, runtime.GOMAXPROCS(0)),
+		discarding:  make(chan struct{}, 8),
 	}, nil
 }
 
@@ -128,6 +133,8 @@ func (p *Pool) Close() error {
 	p.mu.Unlock()
 	p.background.Wait()
 	p.reads.close()
+	_ = p.temporaries.events.Close() // it may have been already
+	p.images.close()
 	if !again {
 		p.mounts.release(p.filler)
 	}
@@ -142,6 +149,9 @@ func (p *Pool) take(sh shape) (*upper, error) {
 		return nil, ErrClosed
 	}
 	s := p.stockLocked(sh)
+	if slices.ContainsFunc(s.ready, (*upper).isOrphaned) {
+		p.trimLocked(s, 0)
+	}
 	var u *upper
 	if n := len(s.ready); n > 0 {
 		u, s.ready = s.ready[n-1], s.ready[:n-1]
@@ -164,7 +174,7 @@ func (p *Pool) make(s *stock) (*upper, error) {
 		p.stocks = slices.DeleteFunc(p.stocks, func(other *stock) bool { return other == s })
 		return nil, err
 	}
-	u, err := newUpper(p.config.Dir, p.mounts, t)
+	u, err := p.newUpper(t)
 	if err == nil {
 		p.reads.watch(u)
 	}

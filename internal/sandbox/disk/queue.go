@@ -28,15 +28,18 @@ func (d *Disk) Pace() {
 	u := d.upper
 	if u != nil && !u.queue.heavy.Load() && u.taken() > heavyAbove && !u.queue.heavy.Swap(true) {
 		u.queue.mu.Lock()
-		go u.queue.shortenAndUnlock(u.device)
+		go u.queue.shortenAndUnlock(u.device, u.served != nil)
 	}
 }
 
 // shortenAndUnlock is only advice, so its failures go unreported.
-func (q *queue) shortenAndUnlock(device string) {
+func (q *queue) shortenAndUnlock(device string, served bool) {
 	defer q.mu.Unlock()
 	q.was = map[string][]byte{}
 	for knob, value := range shortQueue {
+		if served && knob == "nr_requests" { // reads that wait for the store would take them all, and so stop write-back
+			continue
+		}
 		path := "/sys/block/" + device + "/queue/" + knob
 		if was, err := os.ReadFile(path); err == nil && os.WriteFile(path, []byte(value), 0) == nil {
 			q.was[path] = was

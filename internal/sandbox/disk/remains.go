@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/disk/images"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -21,6 +22,8 @@ type Remains struct {
 	RootTime         unix.Timespec
 	// Identity tells this use of the layer from any later one.
 	Identity []byte
+	// Image is empty unless the layer's is served.
+	Image images.Address
 }
 
 // Remains returns a descriptor that keeps the upper layer alive, which the caller closes.
@@ -32,6 +35,9 @@ func (d *Disk) Remains() (fd int, r Remains, err error) {
 		return -1, r, ErrClosed
 	}
 	r = Remains{Device: u.device, Inodes: u.inodes, Messages: u.messages, EmptyFree: u.emptyFree, RootTime: d.rootTime}
+	if u.served != nil {
+		r.Image = u.served.Address()
+	}
 	if r.Identity, err = identityOf(u.mount); err != nil {
 		return -1, r, err
 	}
@@ -57,6 +63,15 @@ func (p *Pool) CaptureRemains(
 	d.numbers = numbering{taken: tree.MaxIno(), shift: max(tree.MaxIno(), r.Inodes)}
 	if identity, err := identityOf(fd); err != nil || string(identity) != string(r.Identity) {
 		return tree, 0, ErrClosed
+	}
+	if r.Image != (images.Address{}) {
+		var client *images.Client
+		if u.served, client, err = images.Dial(r.Image); err != nil {
+			return tree, 0, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		defer client.Close()
+		u.cloned.Store(true)
+		u.giveUpClones() // their originals went with lazyfs
 	}
 	done, err := admit(uint64(u.used()))
 	if err != nil {

@@ -36,7 +36,7 @@ func (u *upper) empty() error {
 	if err := unix.Fstatfs(u.mount, &st); err != nil {
 		return err
 	}
-	if u.shrunk.Load() || u.exhausted.Load() || u.used() > mostReusedBytes || u.taken() > mostReusedBytes || u.bare.inodes-st.Ffree > mostReusedFiles {
+	if u.shrunk.Load() || u.cloned.Load() || u.exhausted.Load() || u.used() > mostReusedBytes || u.taken() > mostReusedBytes || u.bare.inodes-st.Ffree > mostReusedFiles {
 		return errNotReusable
 	}
 	if err := errors.Join(os.RemoveAll(u.path(upperDir)), os.RemoveAll(u.path(workDir)), unix.Fstatfs(u.mount, &st)); err != nil {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/store/pagecache"
@@ -16,8 +16,11 @@ import (
 )
 
 // Overlayfs copies a file up in pieces of 1 MiB, holes and all, unless a piece starts in a hole. So we copy the data
-// of a sparse file ourselves, and lazyfs then tells overlayfs that there is none. This needs the file's attributes to
-// have been copied up already. Its upper file then has a name, and nobody sees its contents until the copy-up ends.
+// of a sparse file ourselves, or clone that of a large one, and lazyfs then tells overlayfs that there is none. This is for a file whose attributes
+// have been copied up already. Its upper file then has a name, and nobody sees its contents until the copy-up ends. See temporary.go for others.
+
+// fillPatience bounds each read of a fill. The waiting thread cannot be killed, so if the store is down, it had better wait in a copy of its own.
+const fillPatience = 30 * time.Second
 
 // ErrNotPrepared says that a file has no upper file that is waiting for its contents.
 var ErrNotPrepared = errors.New("the file's attributes alone have not been copied up")
@@ -93,11 +96,32 @@ func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 		return err
 	}
 	defer upper.Close()
-	if err = d.copyData(ctx, upper, data); err != nil {
-		// That only gives the room back.
-		_ = unix.Fallocate(int(upper.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, st.Size)
+	path, _ := os.Readlink(fdPath(file)) // it is only a hint
+	original := func() (int, error) { return d.openOriginal(int(upper.Fd()), data.Size()) }
+	if err = d.cloneOrCopy(ctx, path, upper, data, original); err != nil {
+		_ = punch(upper, st.Size) // that only gives the room back
 	}
 	return errors.Join(err, unix.UtimesNano(fdPath(found), []unix.Timespec{st.Atim, st.Mtim}))
+}
+
+func (d *Disk) cloneOrCopy(ctx context.Context, path string, to *os.File, data snapshot.Blob, openOriginal func() (int, error)) error {
+	// The layer is not used again while we have a file of it open.
+	if u := d.current(); u != nil && u.served != nil && snapshot.IsWorthCloning(data.Size(), data.DataBytes()) {
+		err := d.clone(ctx, u, path, int(to.Fd()), data, openOriginal)
+		if err == nil {
+			return nil
+		}
+		slog.Info("disk: a large file is copied, as it could not be cloned", "err", err)
+		if err := punch(to, data.Size()); err != nil {
+			return err
+		}
+	}
+	return d.copyData(ctx, to, data)
+}
+
+// punch makes a hole of a file of that size.
+func punch(file *os.File, size int64) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, wholeBlocks(size))
 }
 
 func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) error {
@@ -119,9 +143,7 @@ func (d *Disk) copyData(ctx context.Context, to *os.File, data snapshot.Blob) er
 
 // copyWindow copies size bytes from the first data after from, and returns where that was.
 func (d *Disk) copyWindow(ctx context.Context, to *os.File, data snapshot.Blob, from, size int64) (int64, error) {
-	// The waiting thread cannot be killed. If the store is down, it had better wait in a copy of its own.
-	const patience, readers = 30 * time.Second, 8
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, fillPatience)
 	defer cancel()
 	chunks := d.pool.config.Chunks
 	start, err := data.NextData(ctx, chunks, from)
@@ -132,42 +154,10 @@ func (d *Disk) copyWindow(ctx context.Context, to *os.File, data snapshot.Blob, 
 	if err != nil {
 		return 0, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readers)
-	for _, batch := range inPieces(ranges) {
-		group.Go(func() error {
-			piece := pieces.Get().(*[pieceSize]byte)
-			defer pieces.Put(piece)
-			excerpt := snapshot.Excerpt{Blob: data, Selection: snapshot.Select(batch)}
-			rest := piece[:excerpt.Size()]
-			if _, err := excerpt.ReadAt(ctx, chunks, rest, 0); err != nil {
-				return err
-			}
-			for _, r := range batch {
-				if _, err := to.WriteAt(rest[:r.Length], r.Offset); err != nil {
-					return err
-				}
-				rest = rest[r.Length:]
-			}
-			return nil
-		})
-	}
-	return start, group.Wait()
-}
-
-// inPieces cuts ranges into batches of at most pieceSize bytes.
-func inPieces(ranges []snapshot.Range) (batches [][]snapshot.Range) {
-	room := int64(0)
-	for _, r := range ranges {
-		for r.Length > 0 {
-			if room == 0 {
-				batches, room = append(batches, nil), pieceSize
-			}
-			part := snapshot.Range{Offset: r.Offset, Length: min(r.Length, room)}
-			batches[len(batches)-1] = append(batches[len(batches)-1], part)
-			r = snapshot.Range{Offset: part.End(), Length: r.Length - part.Length}
-			room -= part.Length
-		}
-	}
-	return batches
+	copier := snapshot.NewCopier(ctx, chunks)
+	copier.Add(data, ranges, func(p []byte, offset int64) error {
+		_, err := to.WriteAt(p, offset)
+		return err
+	})
+	return start, copier.Wait()
 }

@@ -33,6 +33,7 @@ const dotsFirst = "1b000000-ed5e-0d60-2e2e-2e2e78174e60"
 type shape struct {
 	size   int64  // for the sandbox's use
 	inodes uint64 // new files get numbers up to this
+	clones bool   // its image is served, and so can share blocks
 }
 
 // shapeFor leaves room for new files' numbers above taken. Unused inodes cost
@@ -83,19 +84,30 @@ func AwaitChildren() {
 	defer children.Unlock()
 }
 
-// runChild is cmd.CombinedOutput. Start returns as the child closes its descriptors, so that alone is too soon to let go.
-func runChild(cmd *exec.Cmd) ([]byte, error) {
+// startChild is cmd.Start. That returns as the child closes its descriptors, so it alone is too soon to let go.
+// The caller may call closed once it has heard from the child.
+func startChild(cmd *exec.Cmd) (closed func(), err error) {
 	const longestClosing = time.Second
+	children.RLock()
+	closed = sync.OnceFunc(children.RUnlock)
+	if err := cmd.Start(); err != nil {
+		closed()
+		return closed, err
+	}
+	time.AfterFunc(longestClosing, closed)
+	return closed, nil
+}
+
+// runChild is cmd.CombinedOutput.
+func runChild(cmd *exec.Cmd) ([]byte, error) {
 	var output bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &output, &output
-	children.RLock()
-	closed := sync.OnceFunc(children.RUnlock)
-	defer closed()
-	if err := cmd.Start(); err != nil {
+	closed, err := startChild(cmd)
+	if err != nil {
 		return nil, err
 	}
-	defer time.AfterFunc(longestClosing, closed).Stop()
-	err := cmd.Wait()
+	defer closed()
+	err = cmd.Wait()
 	return output.Bytes(), err
 }
 

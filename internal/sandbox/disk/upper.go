@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forkyard/forkyard/internal/sandbox/disk/images"
 )
 
 // The directories of an upper layer's file system.
@@ -35,10 +37,14 @@ type upper struct {
 	shrunk    atomic.Bool
 	exhausted atomic.Bool // it has been seen with no block left, not even for extents
 	queue     queue
+
+	served  *images.Image // nil unless its shape clones
+	cloning sync.Mutex
+	cloned  atomic.Bool // some file of it may be a clone
 }
 
-func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error) {
-	image, err := t.copyTo(dir)
+func (p *Pool) newUpper(t *template) (_ *upper, err error) {
+	image, err := t.copyTo(p.config.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +53,20 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 			_ = image.Close()
 		}
 	}()
-	loop, device, err := attachLoop(image)
+	u, backing := &upper{mounts: p.mounts, image: image, template: t}, image
+	// Nothing here outlives a crash, and most of it is never read or written.
+	options := []string{
+		"nobarrier", "noauto_da_alloc", "noinit_itable", "no_prefetch_block_bitmaps", "noblock_validity", "nombcache",
+		"inode_readahead_blks=0", "errors=remount-ro",
+	}
+	if t.shape.clones {
+		if backing, u.served, err = p.serveImage(image); err != nil {
+			return nil, err
+		}
+		defer backing.Close()
+		options = append(options, "dioread_lock") // or else markWritten splits extents
+	}
+	loop, device, err := attachLoop(backing)
 	if err != nil {
 		return nil, fmt.Errorf("loop device: %w", err)
 	}
@@ -56,14 +75,11 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 	if err := unix.Fstat(loop, &node); err != nil {
 		return nil, fmt.Errorf("loop device: %w", err)
 	}
-	mount, err := mountDetached("ext4", "source="+fdPath(loop),
-		// Nothing here outlives a crash, and most of it is never read or written.
-		"nobarrier", "noauto_da_alloc", "noinit_itable", "no_prefetch_block_bitmaps", "noblock_validity", "nombcache",
-		"inode_readahead_blks=0", "errors=remount-ro")
+	mount, err := mountDetached("ext4", append(options, "source="+fdPath(loop))...)
 	if err != nil {
 		return nil, err
 	}
-	u := &upper{mount: mount, mounts: mounts, image: image, device: device, template: t}
+	u.mount, u.device = mount, device
 	u.number = unix.Major(node.Rdev)<<minorBits | unix.Minor(node.Rdev)
 	// Keeping to one group's bitmaps saves memory, and no more than that if it fails.
 	_ = u.tune("mb_prefetch", 1)
@@ -73,7 +89,7 @@ func newUpper(dir string, mounts mountPoints, t *template) (_ *upper, err error)
 		})
 	}
 	var st unix.Statfs_t
-	if err := errors.Join(mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
+	if err := errors.Join(p.mounts.attach(mount), unix.Fstatfs(mount, &st), u.makeDirectories()); err != nil {
 		return nil, errors.Join(err, u.close())
 	}
 	u.inodes, u.bare = st.Files, freeIn(&st)
@@ -111,7 +127,7 @@ func (u *upper) tune(knob string, value uint64) error {
 }
 
 // broken reports whether ext4 has met an error, such as a failed write of metadata, and so become read-only.
-func (u *upper) broken() bool { return u.count("errors_count") > 0 }
+func (u *upper) broken() bool { return u.count("errors_count") > 0 || u.isOrphaned() }
 
 // hasDroppedPages reports whether ext4 has found no block for data that it had taken. The only trace of that is a
 // message, and nothing else that a sandbox can do makes it print one.

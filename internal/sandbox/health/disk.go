@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 
 // A sandbox can keep the probe of the disk waiting, but only behind other writes. So a disk is silent when the probe
 // waits and its device ends no write at all. Some file systems have no one device, and then only a long wait tells.
+// The device's counts say nothing of the image server, as others write to the same device. So its threads are looked at.
 
 const (
 	// DiskProbeInterval is how often to call Probe.
@@ -37,6 +39,8 @@ type Disk struct {
 	// probing is when the probe that is under way began, and slowAt when a slow one last ended. failure is that of the last.
 	probing, slowAt atomic.Pointer[time.Time]
 	failure         atomic.Pointer[string]
+	knock           atomic.Pointer[func(func(int))]
+	proxy           filesWatch
 	// These are the Monitor's: the counts at its last tick, and when it first saw as many writes.
 	last diskCounts
 	seen time.Time
@@ -49,6 +53,14 @@ func NewDisk(dir string) *Disk {
 	return &Disk{dir: dir, stats: fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(st.Dev), unix.Minor(st.Dev))}
 }
 
+// Include has each probe wait for knock too, which asks a FUSE server that some writes pass through. knock first passes
+// that server's process to asking. Include may be called on nil.
+func (d *Disk) Include(knock func(asking func(server int))) {
+	if d != nil {
+		d.knock.Store(&knock)
+	}
+}
+
 // Probe writes a block and reads it back, past the page cache where it can. A disk that is only full passes.
 func (d *Disk) Probe() {
 	began := time.Now()
@@ -58,6 +70,16 @@ func (d *Disk) Probe() {
 		d.failure.Store(new("its disk fails: " + api.FailureOf(err).Message))
 	} else {
 		d.failure.Store(nil)
+	}
+	if knock := d.knock.Load(); knock != nil {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		(*knock)(func(server int) {
+			d.proxy.server.Store(int64(server))
+			d.proxy.asker.Store(int64(unix.Gettid()))
+			d.proxy.asked.Store(new(time.Now()))
+		})
+		d.proxy.asked.Store(nil)
 	}
 	if time.Since(began) > stall.LongestProbe {
 		d.slowAt.Store(new(time.Now()))
@@ -154,6 +176,12 @@ func (d *Disk) read() diskReading {
 		r.silent = silent
 	} else if !known && probed >= stall.BlindDiskSilence {
 		r.silent = probed
+	}
+	// A server with a thread that runs, wants to, or waits for the device is only busy, which a sandbox can bring about.
+	if asked := d.proxy.asked.Load(); asked != nil && time.Since(*asked) >= stall.LeastDiskSilence {
+		if proxy := d.proxy.look("RD"); !proxy.busy {
+			r.silent = max(r.silent, proxy.silent)
+		}
 	}
 	return r
 }

@@ -60,6 +60,11 @@ func watchFiles(ctx context.Context, files FileServer) *filesWatch {
 
 func (w *filesWatch) read() filesReading {
 	defer offer(w.next)
+	return w.look("R")
+}
+
+// look takes the states, as /proc names them, in which a thread makes the server busy.
+func (w *filesWatch) look(busyStates string) filesReading {
 	asked := w.asked.Load()
 	if asked == nil {
 		return filesReading{}
@@ -68,7 +73,7 @@ func (w *filesWatch) read() filesReading {
 	threads, _ := tracee.ListNumbers(int(w.server.Load()), "task") // one that is gone has none
 	busy := slices.ContainsFunc(threads, func(thread int) bool {
 		status, _ := tracee.ReadFields(thread, "status")
-		return strings.HasPrefix(status.Get("State"), "R")
+		return strings.IndexAny(status.Get("State"), busyStates) == 0
 	})
 	function, _ := tracee.ReadFile(int(w.asker.Load()), "wchan")
 	if !strings.Contains(function, "fuse") && !strings.Contains(function, "request_wait_answer") || w.asked.Load() != asked {

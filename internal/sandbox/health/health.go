@@ -9,11 +9,11 @@ package health
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
 	"github.com/forkyard/forkyard/internal/store/cache"
 )
 
@@ -99,8 +99,10 @@ type Config struct {
 	Chunks *cache.Cache
 	// The rest may be nil. Their owner keeps probing Disk and Store.
 	Fenced func() bool
-	Disk   *Disk
-	Store  *Store
+	// Idle says that no sandbox is active or has a command.
+	Idle  func() bool
+	Disk  *Disk
+	Store *Store
 }
 
 // A Monitor is safe for concurrent use.
@@ -123,7 +125,7 @@ func NewMonitor(config Config) *Monitor {
 // Status returns the latest, which must not be changed.
 func (m *Monitor) Status() *Status { return m.status.Load() }
 
-// Ticks has a value after each new Status, for one reader.
+// Ticks has a value after each tick, for one reader.
 func (m *Monitor) Ticks() <-chan struct{} { return m.ticks }
 
 // OutageSince reports whether the host has since then been fenced, or had an outage that lasted.
@@ -142,11 +144,10 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer close(questions)
 	var last cache.StoreWaits
 	served := time.Now() // when the store last had no outage
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(stall.Interval*3/4 + rand.N(stall.Interval/2)): // so that no program is in step with it
+	for tick.Sleep(ctx, 0) {
+		if m.mayWait() {
+			offer(m.ticks)
+			continue
 		}
 		r := reading{fenced: m.config.Fenced != nil && m.config.Fenced(), disk: m.config.Disk.read()}
 		r.store = m.theirs.Load().Join(m.config.Chunks.StoreWaits())
@@ -157,11 +158,21 @@ func (m *Monitor) Run(ctx context.Context) {
 			served = r.at
 		}
 		if store := m.config.Store; store != nil {
-			store.silence.Store(int64(min(r.store.Outage(), r.at.Sub(served)))) // a read's time in a queue that moved is no silence
+			silence := min(r.store.Outage(), r.at.Sub(served)) // a read's time in a queue that moved is no silence
+			if silence > strandedAfter/2 {                     // one slow disk is as slow for every other host
+				silence = min(silence, m.config.Chunks.Unanswered())
+			}
+			store.silence.Store(int64(silence))
 		}
 		offer(m.ticks)
 		offer(questions)
 	}
+}
+
+// mayWait reports whether the last Status will do, as all was well and no command can be losing time.
+func (m *Monitor) mayWait() bool {
+	s := m.Status()
+	return m.config.Idle != nil && m.config.Idle() && time.Since(s.At) < DiskProbeInterval && s.Outage.Reason == "" && !s.Store.Busy
 }
 
 func offer(to chan<- struct{}) {

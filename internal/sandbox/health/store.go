@@ -15,8 +15,10 @@ type Store struct {
 	unreachable atomic.Pointer[string]
 	// failed is a write that has failed, if none of its size has been taken since.
 	failed atomic.Pointer[FailedWrite]
-	// silence is for how long some part of the store has not answered reads. The Monitor keeps it.
+	// silence is for how long the store has left a read waiting, and answered no other. The Monitor keeps it.
 	silence atomic.Int64
+	// written says that a write has been taken since WasWritten was last called.
+	written atomic.Bool
 }
 
 // NoteProbe takes why a probe has failed, or "".
@@ -40,10 +42,14 @@ type FailedWrite struct {
 
 // NoteWrite is for one that the store has taken.
 func (s *Store) NoteWrite(bytes int) {
+	s.written.Store(true)
 	if failed := s.failed.Load(); failed != nil && bytes >= failed.Bytes {
 		s.failed.CompareAndSwap(failed, nil)
 	}
 }
+
+// WasWritten reports whether the store has taken a write since the last call, and no failure stands. A probe would show no more.
+func (s *Store) WasWritten() bool { return s.written.Swap(false) && s.failed.Load() == nil }
 
 // NoteFailedWrite is for any other.
 func (s *Store) NoteFailedWrite(failed FailedWrite) { s.failed.Store(&failed) }

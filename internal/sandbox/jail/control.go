@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,8 @@ type control struct {
 	mu      sync.Mutex
 	pending *request
 	onExit  OnExit
+	// heard is when the last message was taken from the socket.
+	heard time.Time
 }
 
 // A request is a table on its way, and then its outcome.
@@ -123,7 +126,11 @@ func (c *control) listen() {
 		var n, oobn int
 		var err error
 		closed := c.raw.Read(func(fd uintptr) bool {
-			n, oobn, _, _, err = unix.Recvmsg(int(fd), message, oob, unix.MSG_CMSG_CLOEXEC)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if n, oobn, _, _, err = unix.Recvmsg(int(fd), message, oob, unix.MSG_CMSG_CLOEXEC); err == nil {
+				c.heard = time.Now()
+			}
 			return !errors.Is(err, unix.EAGAIN)
 		})
 		if closed != nil || err != nil || n != messageSize {
@@ -135,6 +142,18 @@ func (c *control) listen() {
 		}
 		c.handle(le.Uint64(message), le.Uint64(message[8:]), le.Uint64(message[16:]), usageOf(message[24:]), files)
 	}
+}
+
+// spokeSince reports whether a message has been read since then, or waits to be.
+func (c *control) spokeSince(since time.Time) bool {
+	spoke := true
+	_ = c.raw.Control(func(fd uintptr) { // fails once it is closed
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		waiting, err := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+		spoke = err != nil || waiting > 0 || c.heard.After(since)
+	})
+	return spoke
 }
 
 func (c *control) handle(kind, a, b uint64, used Usage, files []int) {

@@ -101,6 +101,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 			err = errors.Join(err, f.Close())
 		}
 	}()
+	_ = f.group.KeepFreezerOn() // going without only costs time
 	if f.ids, err = newIDAllocator(); err != nil {
 		return nil, err
 	}

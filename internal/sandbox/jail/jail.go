@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -75,17 +76,18 @@ type Options struct {
 // A Jail is a set of namespaces and a cgroup, with an init to keep them.
 // It is safe for concurrent use.
 type Jail struct {
-	factory  *Factory
-	ids      *idAllocator
-	firstID  int
-	group    *cgroup.Group
-	control  *control
-	pid      int
-	pidfd    *os.File
-	freezer  freezer
-	machines *machines
-	shown    Machine // zero until its files are held
-	network  *egress.Network
+	factory        *Factory
+	ids            *idAllocator
+	firstID        int
+	group          *cgroup.Group
+	control        *control
+	pid            int
+	pidfd          *os.File
+	programsKilled atomic.Bool
+	freezer        freezer
+	machines       *machines
+	shown          Machine // zero until its files are held
+	network        *egress.Network
 	// locksCores is as its zygote's, or false.
 	locksCores bool
 
@@ -209,6 +211,9 @@ func (j *Jail) openPIDFD() error {
 // PID returns init's pid on the host.
 func (j *Jail) PID() int { return j.pid }
 
+// SpokeSince reports whether init may have sent anything that had not been read by then.
+func (j *Jail) SpokeSince(since time.Time) bool { return j.control.spokeSince(since) }
+
 // FirstID returns the host's uid and gid for the jail's root.
 func (j *Jail) FirstID() int { return j.firstID }
 
@@ -228,6 +233,10 @@ func (j *Jail) Sync(ctx context.Context) error {
 // instruction, though they may not yet be gone. OnExit hears of none of them.
 func (j *Jail) Kill() { j.killed.Do(j.kill) }
 
+// NoteProgramsKilled says that every process but init has been killed while it was stopped. Kill then needs no freezer,
+// which on cgroup v1 patches the kernel's text twice, on every core.
+func (j *Jail) NoteProgramsKilled() { j.programsKilled.Store(true) }
+
 func (j *Jail) kill() {
 	if j.control == nil {
 		return
@@ -240,11 +249,21 @@ func (j *Jail) kill() {
 		j.network.Doom()
 	}
 	// Init's exit would kill the rest too, but only once init is scheduled.
-	if _, err := j.group.SignalKill(); err != nil {
-		slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)
+	if !j.programsKilled.Load() || !j.killInit() {
+		if _, err := j.group.SignalKill(); err != nil {
+			slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)
+		}
 	}
 	j.control.close()
 	j.end()
+}
+
+func (j *Jail) killInit() (killed bool) {
+	raw, err := j.pidfd.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { killed = unix.PidfdSendSignal(int(fd), unix.SIGKILL, nil, 0) == nil })
+	}
+	return killed
 }
 
 // Close kills the jail, waits until its processes are gone, and frees it.

@@ -15,6 +15,8 @@ type Priority int32
 const (
 	// Normal has its full weight.
 	Normal Priority = iota
+	// Lowered has one part in loweredShare of it. See journal/who-gives-way.md.
+	Lowered
 	// Background has every core that its siblings leave.
 	Background
 	// Throttled is Background with a tiny quota, for a fork bomb. A fork locks every file that its process maps, even
@@ -25,7 +27,7 @@ const (
 	unsettled Priority = -1
 )
 
-const throttledCores = 0.02
+const loweredShare, throttledCores = 10, 0.02
 
 // RaiseWeight multiplies a jail's weight by raisedWeight, which takes the usual one to the highest that the kernel has.
 // For a long job the factor is at most raisedWeightPerCore times the host's cores. The kernel spreads a weight over the cores
@@ -84,9 +86,18 @@ func (j *Jail) applyPriorityLocked() {
 	if priority == Throttled && QuotasAreSafe() {
 		cores = throttledCores
 	}
-	s.applied, s.appliedFactor = priority, factor
 	weight := cmp.Or(s.weight, 100) * cmp.Or(factor, 1)
-	if errors.Join(j.group.SetCPUIdle(priority != Normal, weight), j.factory.quotas.set(j.group, cores)) != nil {
+	if priority == Lowered {
+		weight /= loweredShare
+	}
+	var err error
+	if s.applied != unsettled && max(s.applied, priority) <= Lowered { // this is frequent, and setting a quota visits every group
+		err = j.group.SetCPUWeight(weight)
+	} else {
+		err = errors.Join(j.group.SetCPUIdle(priority >= Background, weight), j.factory.quotas.set(j.group, cores))
+	}
+	s.applied, s.appliedFactor = priority, factor
+	if err != nil {
 		s.applied = unsettled
 	}
 }

@@ -34,6 +34,8 @@ type attachment struct {
 	expected snapshot.FileSet // never changed, only replaced
 	large    []*node          // the large files that were its alone when they were read
 	packs    []pack.ID        // that it reaches
+	// mayHaveLarge is as Attachment.MayHaveLargeFiles.
+	mayHaveLarge bool
 }
 
 // The root of a volume always has an empty directory. See Attachment.Empty.
@@ -48,18 +50,18 @@ func (fs *filesystem) addEmptyLocked() {
 	fs.openLocked(fs.addLocked(Target{Volume: fs.volume, Value: emptyName}, top, &listing{}, nil))
 }
 
-// attach counts a user of target, and returns the names of its layers from the top down.
-func (fs *filesystem) attach(target Target) ([]string, error) {
+// attach counts a user of target.
+func (fs *filesystem) attach(target Target) (Attached, error) {
 	fs.mu.Lock()
 	if a := fs.byTarget[target]; a != nil {
 		defer fs.mu.Unlock()
-		return fs.openLocked(a), nil
+		return Attached{fs.openLocked(a), a.mayHaveLarge}, nil
 	}
 	fs.mu.Unlock()
 
 	top := madeUp("")
 	if err := top.Dir.Unmarshal([]byte(target.Value)); err != nil {
-		return nil, err
+		return Attached{}, err
 	}
 	var views []view
 	packs := top.Dir.Packs()
@@ -67,8 +69,9 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 		views = fs.cut(top.Dir)
 	}
 	var d *difference
+	large := top.Dir.DataBytes() >= snapshot.LeastCloned
 	if views != nil {
-		d = fs.differ(views, packs)
+		d, large = fs.differ(views, packs), slices.ContainsFunc(views[:systemLayer], view.mayHaveLargeFiles)
 	}
 
 	fs.mu.Lock()
@@ -85,7 +88,8 @@ func (fs *filesystem) attach(target Target) ([]string, error) {
 	default:
 		a = fs.addLayersLocked(target, top, views, packs)
 	}
-	return fs.openLocked(a), nil
+	a.mayHaveLarge = large
+	return Attached{fs.openLocked(a), large}, nil
 }
 
 func (fs *filesystem) addLayersLocked(target Target, top snapshot.Entry, views []view, packs []pack.ID) *attachment {

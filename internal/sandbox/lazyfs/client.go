@@ -32,6 +32,9 @@ type Client struct {
 	onUsage    atomic.Pointer[func(procstat.Usage) []byte]
 	rehearsing errgroup.Group
 
+	onTemporaryFill atomic.Pointer[func(int, uint64, string, snapshot.Blob) unix.Errno]
+	holding         atomic.Int64 // see HoldsAFile
+
 	detaching sync.RWMutex // read-locked by each Detach under way; after mu
 
 	mu     sync.Mutex
@@ -43,7 +46,7 @@ type share struct {
 	target  Target
 	users   int // guarded by Client.mu
 	ready   chan struct{}
-	names   []string // names and err are set before ready is closed
+	reply   Attached // reply and err are set before ready is closed
 	err     error
 	expects atomic.Bool // see Expect
 
@@ -58,6 +61,8 @@ type Attachment struct {
 	Below []string
 	// Empty is an empty directory of the same file system.
 	Empty string
+	// MayHaveLargeFiles is false if no file has snapshot.LeastCloned bytes, leaving out the system's own in /usr.
+	MayHaveLargeFiles bool
 
 	client *Client
 	share  *share
@@ -134,7 +139,7 @@ func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error)
 		s = &share{target: target, ready: make(chan struct{})}
 		c.shares[target] = s
 		go func() {
-			s.err = c.rpc.Call("Control.Attach", target, &s.names)
+			s.err = c.rpc.Call("Control.Attach", target, &s.reply)
 			close(s.ready)
 		}()
 	}
@@ -152,12 +157,17 @@ func (c *Client) attach(ctx context.Context, target Target) (*Attachment, error)
 		c.release(s)
 		return nil, fmt.Errorf("lazyfs: attach: %w", err)
 	}
-	paths := make([]string, len(s.names))
-	for i, name := range s.names {
+	paths := make([]string, len(s.reply.Names))
+	for i, name := range s.reply.Names {
 		paths[i] = filepath.Join(c.dir, volumes[target.Volume].name, name)
 	}
-	return &Attachment{Path: paths[0], Below: paths[1:], Empty: filepath.Join(filepath.Dir(paths[0]), emptyName), client: c, share: s}, nil
+	empty := filepath.Join(filepath.Dir(paths[0]), emptyName)
+	return &Attachment{Path: paths[0], Below: paths[1:], Empty: empty, MayHaveLargeFiles: s.reply.Large, client: c, share: s}, nil
 }
+
+// AddProxy names the one process that reads files for sandboxes, and cannot be killed for them. When one of its threads
+// has been reported in a Failure, that read gets EIO.
+func (c *Client) AddProxy(pid int) error { return c.rpc.Call("Control.AddProxy", pid, &struct{}{}) }
 
 // Prefetch has the server fetch what hints name in tree, and does not wait. The server's own reads then find it on its way.
 func (c *Client) Prefetch(tree snapshot.Tree, hints []snapshot.Hint) {

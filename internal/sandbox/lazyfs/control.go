@@ -43,13 +43,24 @@ type Stuck struct {
 // controller has the methods that a Client calls.
 type controller struct{ *server }
 
-func (c *controller) Attach(target Target, names *[]string) (err error) {
-	*names, err = c.volumes[target.Volume].attach(target)
+// Attached is an Attachment on the wire.
+type Attached struct {
+	Names []string // of its layers, from the top down
+	Large bool
+}
+
+func (c *controller) Attach(target Target, attached *Attached) (err error) {
+	*attached, err = c.volumes[target.Volume].attach(target)
 	return err
 }
 
 func (c *controller) Detach(target Target, _ *struct{}) error {
 	c.volumes[target.Volume].detach(target)
+	return nil
+}
+
+func (c *controller) AddProxy(pid int, _ *struct{}) error {
+	c.proxyID.Store(int64(pid))
 	return nil
 }
 

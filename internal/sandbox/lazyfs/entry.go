@@ -42,7 +42,7 @@ func recordKey(e *snapshot.Entry) chunk.Hash {
 }
 
 func (fs *filesystem) fillEntryLocked(out *fuse.EntryOut, n *node, e *snapshot.Entry) {
-	out.NodeId, out.EntryValid, out.AttrValid = n.id, forever, fs.watched[n.id].attrValid()
+	out.NodeId, out.EntryValid, out.AttrValid = n.id, forever, fs.attrValidLocked(n.id)
 	// This goes into the file's handle, and so into overlayfs's index, which a salvage reads when we have gone.
 	if n.ino <= math.MaxUint32 {
 		out.Generation = n.ino

@@ -36,6 +36,14 @@ type view struct {
 	listing *listing
 }
 
+// mayHaveLargeFiles goes by the sizes of the entries at its top, and of those in /usr that it has.
+func (v view) mayHaveLargeFiles() bool {
+	isLarge := func(e snapshot.Entry) bool {
+		return e.Name != "usr" && e.Dir.DataBytes()+e.Data.DataBytes() >= snapshot.LeastCloned
+	}
+	return slices.ContainsFunc(v.listing.fixed, isLarge) || slices.ContainsFunc(v.listing.madeUp["usr"].fixed, isLarge)
+}
+
 // cut returns tree's layers, its own first, or nothing if it is to be shown whole.
 func (fs *filesystem) cut(tree snapshot.Tree) []view {
 	ctx, cancel := context.WithTimeout(fs.ctx, cutTimeout)

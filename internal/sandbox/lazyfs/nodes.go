@@ -29,10 +29,12 @@ type filesystem struct {
 	byTarget map[Target]*attachment
 	byName   map[string]*attachment
 	large    map[*node]*usage
-	watched  map[uint64]watch // by node id
-	bare     []uint64         // the watched that are bare, oldest first
-	closed   list.List        // of *attachment, oldest first
-	churn    int              // since the last sweep
+	tries    map[try]int
+	skipped  map[try]bool    // see skip.go
+	watched  map[uint64]bool // by node id
+	bare     []uint64        // the same, oldest first
+	closed   list.List       // of *attachment, oldest first
+	churn    int             // since the last sweep
 	sweeping bool
 }
 
@@ -73,6 +75,7 @@ type node struct {
 	filled  moment // when a small file was last read or warmed, unless the kernel has forgotten it since
 	usual   bool   // it has ever been
 	copied  bool   // overlayfs may have stored its id
+	bare    bool   // a copy may have taken only its attributes
 	named   bool   // the client has been given a name for it
 }
 
@@ -107,7 +110,9 @@ func newFilesystem(s *server, v volume) *filesystem {
 		shared:        make(map[snapshot.TreeKey]*listing),
 		byTarget:      make(map[Target]*attachment),
 		large:         make(map[*node]*usage),
-		watched:       make(map[uint64]watch),
+		watched:       make(map[uint64]bool),
+		tries:         make(map[try]int),
+		skipped:       make(map[try]bool),
 		byName:        make(map[string]*attachment),
 	}
 	fs.addEmptyLocked() // nobody else has it yet

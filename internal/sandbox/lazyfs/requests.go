@@ -118,7 +118,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o700, Nlink: 2}
 		return fuse.OK
 	}
-	if out.AttrValid = fs.watchOf(in.NodeId).attrValid(); out.AttrValid == 0 {
+	if out.AttrValid = fs.attrValid(in.NodeId); out.AttrValid == 0 {
 		if status := fs.announceOpen(&in.InHeader); !status.Ok() {
 			return status
 		}
@@ -130,9 +130,12 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 }
 
 // Ioctl answers lsattr as ext4 does for a file whose flags nobody has set. An overlay passes no other request on.
+// A copy-up asks too, in two requests. It needs none of these flags, and makes no second request if the first is refused.
 func (fs *filesystem) Ioctl(_ <-chan struct{}, in *fuse.IoctlIn, _ []byte, _ *fuse.IoctlOut, out []byte) fuse.Status {
 	const getExtended, usesExtents = 0x801c581f, 0x80000 // FS_IOC_FSGETXATTR, FS_EXTENT_FL
 	switch clear(out); {
+	case in.Cmd == unix.FS_IOC_GETFLAGS && callOf(in.Pid).copiesUp():
+		return fuse.EINVAL
 	case in.Cmd == unix.FS_IOC_GETFLAGS && len(out) >= 4:
 		binary.NativeEndian.PutUint32(out, usesExtents)
 	case in.Cmd != getExtended:
@@ -222,9 +225,12 @@ func (fs *filesystem) GetXAttr(_ <-chan struct{}, req *fuse.InHeader, name strin
 }
 
 func (fs *filesystem) ListXAttr(_ <-chan struct{}, req *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	if status := fs.fillSkipped(req); !status.Ok() {
+		return 0, status
+	}
 	call := callOf(req.Pid)
 	if !slices.Contains(listingCalls, call.nr) {
-		fs.noteCopy(req.NodeId)
+		fs.noteCopy(req, call)
 		if status := fs.noteBareCopy(req, call); !status.Ok() {
 			return 0, status
 		}

@@ -34,7 +34,7 @@ const (
 // open attachment in turn, until one call succeeds.
 //
 // It answers with an error only if no program can see it: no open attachment
-// has the node, or the requester is dying, or is the client. Others waiting for
+// has the node, or the requester is dying, or is the client or its proxy. Others waiting for
 // the same page then send requests of their own.
 func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node, *snapshot.Entry) error) fuse.Status {
 	var failingSince, reported time.Time
@@ -78,6 +78,9 @@ func (fs *filesystem) serve(req *fuse.InHeader, use func(context.Context, *node,
 			if time.Since(reported) >= time.Second {
 				reported = time.Now()
 				fs.report(n, Stuck{PID: int(req.Pid), Message: failure.Error(), Permanent: permanent})
+			}
+			if isThreadOf(fs.proxyID.Load(), req.Pid) {
+				return fuse.EIO
 			}
 		}
 		time.Sleep(pause - time.Since(began)) // not after a long try, or it could miss its fetch's failure
@@ -139,8 +142,10 @@ func (fs *filesystem) report(n *node, stuck Stuck) {
 	fs.offer(Upcall{Stuck: &stuck})
 }
 
-func (s *server) isClient(thread uint32) bool {
-	return unix.Access(fmt.Sprintf("/proc/%d/task/%d", s.clientID.Load(), thread), unix.F_OK) == nil
+func (s *server) isClient(thread uint32) bool { return isThreadOf(s.clientID.Load(), thread) }
+
+func isThreadOf(pid int64, thread uint32) bool {
+	return unix.Access(fmt.Sprintf("/proc/%d/task/%d", pid, thread), unix.F_OK) == nil
 }
 
 // dying reports whether a thread will never run its program again.

@@ -27,6 +27,10 @@ type server struct {
 	volumes  [volumeCount]*filesystem
 	upcalls  chan Upcall
 	clientID atomic.Int64 // the client's pid
+	proxyID  atomic.Int64 // see Client.AddProxy
+
+	fillsTemporaries atomic.Bool // see skip.go
+	announcesAll     atomic.Bool // see Client.AnnounceFirstTries
 
 	lastToken atomic.Uint64
 	verdicts  sync.Map // of chan unix.Errno, by token

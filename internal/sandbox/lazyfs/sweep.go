@@ -3,6 +3,9 @@ package lazyfs
 import (
 	"maps"
 	"runtime/debug"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // A file's node outlives the kernel's inode, which saves work and tells which files are usually read. But sandboxes choose how many
@@ -51,10 +54,11 @@ func (fs *filesystem) sweep() {
 }
 
 // noteCopy keeps a file's node id. Every copy-up lists the original's extended attributes, and then stores its id.
-func (fs *filesystem) noteCopy(id uint64) {
+func (fs *filesystem) noteCopy(req *fuse.InHeader, c call) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if n := fs.nodes[id]; n != nil {
-		n.copied = true
+	delete(fs.tries, try{req.Pid, req.NodeId})
+	if n := fs.nodes[req.NodeId]; n != nil {
+		n.copied, n.bare = true, n.bare || !slices.Contains(copyingCalls, c.nr)
 	}
 }

@@ -93,6 +93,9 @@ func (a *attachment) readLocked() snapshot.FileSet {
 				inos = append(inos, n.ino)
 			}
 		}
+		if inos == nil {
+			continue
+		}
 		slices.Sort(inos)
 		dir := d.path()
 		for _, ino := range inos {

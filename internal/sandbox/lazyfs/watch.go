@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -12,37 +11,24 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// Two kinds of thread make a first write and neither seek nor list: one that copies no data to a file whose attributes
-// are up already, and one that waits for another's copy. But every copy-up begins by asking for the original's
-// attributes. So the kernel may not cache those of a file that is watched, and GetAttr hears of such threads.
+// A first write that copies no data to a bare file neither seeks nor lists. But every copy-up begins by asking for the
+// original's attributes. So the kernel may not cache those of a file that is watched, and GetAttr hears of such a thread.
 //
-// Every stat of a watched file, in any sandbox, is then a request. Hence the bounds.
-const (
-	// mostWatched is how many files whose attributes alone have been copied up are watched: the latest.
-	mostWatched = 4096
-	// A file whose data is being copied is watched for leastCopyTime, and for as long as slowestCopy would take.
-	leastCopyTime = time.Second
-	slowestCopy   = 16 << 20 // bytes a second
-)
+// Every stat of a watched file, in any sandbox, is then a request. So only the latest mostWatched bare files are.
+const mostWatched = 4096
 
-// A watch is a node's reasons to be watched.
-type watch struct {
-	bare        bool // its attributes alone have been copied up
-	copiedUntil time.Time
-}
-
-func (fs *filesystem) watchOf(id uint64) (w watch) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	return fs.watched[id]
-}
-
-// attrValid is for how many seconds the kernel may cache the attributes.
-func (w watch) attrValid() uint64 {
-	if w.bare || !w.copiedUntil.IsZero() && time.Now().Before(w.copiedUntil) {
+// attrValidLocked is for how many seconds the kernel may cache a node's attributes.
+func (fs *filesystem) attrValidLocked(id uint64) uint64 {
+	if fs.watched[id] {
 		return 0
 	}
 	return forever
+}
+
+func (fs *filesystem) attrValid(id uint64) uint64 {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.attrValidLocked(id)
 }
 
 // noteBareCopy is called as a thread in that call copies a file's attributes up.
@@ -53,7 +39,7 @@ func (fs *filesystem) noteBareCopy(req *fuse.InHeader, c call) fuse.Status {
 	}
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		if e.Mode&unix.S_IFMT == unix.S_IFREG {
-			fs.watchBare(req.NodeId)
+			fs.watch(req.NodeId)
 		}
 		return nil
 	})
@@ -63,36 +49,16 @@ func (fs *filesystem) noteBareCopy(req *fuse.InHeader, c call) fuse.Status {
 	return fs.announceOverLimit(req)
 }
 
-func (fs *filesystem) watchBare(id uint64) {
-	fs.changeWatch(id, func(w *watch) {
-		if w.bare {
-			fs.bare = slices.DeleteFunc(fs.bare, func(other uint64) bool { return other == id })
-		}
-		if w.bare, fs.bare = true, append(fs.bare, id); len(fs.bare) > mostWatched {
-			delete(fs.watched, fs.bare[0])
-			fs.bare = fs.bare[1:]
-		}
-	})
-}
-
-// watchCopy is called as a copy of that many bytes begins.
-func (fs *filesystem) watchCopy(id uint64, bytes int64) {
-	takes := leastCopyTime + time.Duration(bytes/slowestCopy)*time.Second
-	fs.changeWatch(id, func(w *watch) { w.copiedUntil = time.Now().Add(takes) })
-	time.AfterFunc(takes, func() {
-		fs.mu.Lock()
-		defer fs.mu.Unlock()
-		if fs.watched[id].attrValid() > 0 {
-			delete(fs.watched, id)
-		}
-	})
-}
-
-func (fs *filesystem) changeWatch(id uint64, changeLocked func(*watch)) {
+func (fs *filesystem) watch(id uint64) {
 	fs.mu.Lock()
-	w := fs.watched[id]
-	changeLocked(&w)
-	fs.watched[id] = w
+	if fs.watched[id] {
+		fs.bare = slices.DeleteFunc(fs.bare, func(other uint64) bool { return other == id })
+	}
+	fs.watched[id], fs.bare = true, append(fs.bare, id)
+	if len(fs.bare) > mostWatched {
+		delete(fs.watched, fs.bare[0])
+		fs.bare = fs.bare[1:]
+	}
 	fs.mu.Unlock()
 	// With no offset this takes no lock of the inode, and has the kernel ignore answers that are on their way.
 	fs.kernel.InodeNotify(id, -1, 0)
@@ -108,7 +74,7 @@ func (fs *filesystem) announceOpen(req *fuse.InHeader) fuse.Status {
 	if mode := flags & unix.O_ACCMODE; mode != unix.O_WRONLY && mode != unix.O_RDWR && flags&unix.O_TRUNC == 0 {
 		return fuse.OK
 	}
-	up := CopyUp{Early: true}
+	var up CopyUp
 	status := fs.serve(req, func(_ context.Context, _ *node, e *snapshot.Entry) error {
 		up.Sparse = flags&unix.O_TRUNC == 0 && needsFill(req, e)
 		return nil

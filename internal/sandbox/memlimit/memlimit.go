@@ -44,6 +44,8 @@ func (l Limit) OutgrewHost() error {
 // A Sandbox is what a Limiter needs of its own.
 type Sandbox interface {
 	InCall() bool
+	// Rests says that it has not run lately, and that LookSoon will be called once it has.
+	Rests() bool
 	// Lock keeps out all calls and captures. It fails if the run has ended. life ends with the sandbox.
 	Lock() (life context.Context, release func(), err error)
 	// DropCopies offloads the sandbox, whatever it is doing. If that fails the kernel may kill, which is a Loss.

@@ -38,8 +38,11 @@ func (l *Limiter) Watch() {
 			continue
 		}
 		next := l.look()
+		// A sandbox that does not run does not grow.
+		if limit := l.Limit.Bytes(); l.Sandbox.Rests() && l.estimate(limit) <= limit {
+			continue
+		}
 		if next < latestLook && !l.Sandbox.InCall() {
-			// A sandbox that does not run does not grow.
 			before := used
 			if used = l.CPUMicros(); used == before {
 				next = max(next, 2*wait)

@@ -2,6 +2,7 @@ package pager
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -131,6 +132,7 @@ func (s *Space) fork(fd int) {
 		g.reap()
 	}
 	child.inherited, s.forked = true, true
+	child.versions, s.ownVersion = s.versions, rand.Uint64()
 	s.seenMu.Lock()
 	for start, state := range s.seen {
 		child.seen[start] = &windowState{present: state.present}

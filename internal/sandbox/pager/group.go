@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -43,8 +44,6 @@ type Group struct {
 	onShortage      func() (done func())
 	stop            func(context.Context, func())
 	feeding         atomic.Bool
-	// hadRation is set from the first sweep until the next offload.
-	hadRation atomic.Bool
 
 	// offloading is held while slots are being written, or freed.
 	offloading sync.Mutex
@@ -182,6 +181,7 @@ func (g *Group) Attach(fd int) (*Space, error) {
 // newSpace returns a Space even if it fails, as the descriptor of a process that runs must not be closed.
 func (g *Group) newSpace(fd int, uffd userfault) (*Space, error) {
 	s := &Space{group: g, id: g.pager.lastID.Add(1), uffd: uffd, seen: map[uint64]*windowState{}, pageTables: map[uint64]bool{}}
+	s.ownVersion = rand.Uint64()
 	g.pager.spaces.Add(1)
 	var err error
 	if keeper := g.pager.cfg.Keeper; keeper != nil {
@@ -264,7 +264,7 @@ func (g *Group) tidySoon() {
 		g.mu.Unlock()
 		if g.life.Err() == nil {
 			g.sweepDisk()
-			g.disk.shrink()
+			g.disk.shrink(g.life)
 		}
 	})
 }

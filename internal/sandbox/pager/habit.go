@@ -79,7 +79,6 @@ func (h *habit) noteWritten(written []selection, regionOf func(addr uint64) Rang
 
 func (s *Space) noteOffload(written []batch) {
 	g := s.group
-	g.hadRation.Store(false)
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	s.seenMu.Lock()

@@ -38,6 +38,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/cache"
@@ -96,7 +97,7 @@ type Pager struct {
 	// evictions counts the times that pages have left a base, and mappings the windows that this process has mapped.
 	evictions atomic.Uint64
 	mappings  atomic.Int64
-	ration    ration
+	backlog   *backlog
 	// spaces counts the userfaultfds.
 	spaces     atomic.Int64
 	mostSpaces int64
@@ -122,13 +123,19 @@ func New(cfg Config) (*Pager, error) {
 		cfg.Room = func() uint64 { return math.MaxInt64 }
 	}
 	loaders := semaphore.NewWeighted(int64(max(2*runtime.NumCPU(), 8)))
-	return &Pager{cfg: cfg, device: device, shared: shared, loaders: loaders, mostSpaces: mostSpaces(), bases: map[chunk.Hash]*base{}}, nil
+	p := &Pager{cfg: cfg, device: device, shared: shared, loaders: loaders, mostSpaces: mostSpaces(), bases: map[chunk.Hash]*base{}}
+	fd, err := unix.Openat(int(shared.Fd()), ".", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("making a file for the backlog: %w", err), device.Close(), shared.Close())
+	}
+	p.backlog = newBacklog(os.NewFile(uintptr(fd), "backlog"))
+	return p, nil
 }
 
 // Close frees the bases. Every Group must have been closed.
 func (p *Pager) Close() error {
 	p.DropUnused()
-	return errors.Join(p.device.Close(), p.shared.Close())
+	return errors.Join(p.device.Close(), p.shared.Close(), p.backlog.file.Close())
 }
 
 // CopiedBytes returns how much private memory the pager has ever given to processes.
@@ -137,7 +144,7 @@ func (p *Pager) CopiedBytes() uint64 { return p.copiedBytes.Load() }
 // NewGroup returns the Group of a sandbox. fail is called, perhaps more than once and from any goroutine, when a
 // program waits for a page that cannot be had. The program waits until it is killed. fail must not wait for Close.
 func (p *Pager) NewGroup(fail func(error)) *Group {
-	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir}}
+	g := &Group{pager: p, fail: fail, disk: &disk{dir: p.cfg.Dir, backlog: p.backlog}}
 	g.life, g.end = context.WithCancel(context.Background())
 	return g
 }

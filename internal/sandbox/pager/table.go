@@ -20,6 +20,9 @@ const (
 	resident // only the process has it
 )
 
+// isHeld reports whether the pager has such a page.
+func (k kind) isHeld() bool { return k != none && k != resident }
+
 // isCopied reports whether a process that lacks such a page gets a private copy.
 func (k kind) isCopied() bool { return k == inOwnBlob || k == asDelta || k == onDisk }
 

@@ -2,12 +2,9 @@ package pager
 
 import (
 	"bytes"
-	"errors"
 	"maps"
-	"testing"
-
-	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+	"testing"
 )
 
 func pagesFrom(first, end uint64) Range { return Range{Start: first * pageSize, End: end * pageSize} }
@@ -95,26 +92,4 @@ func TestDeltasGiveBackTheirPages(t *testing.T) {
 			t.Fatal("the page differs")
 		}
 	})
-}
-
-func TestDamageToTheDiskIsFound(t *testing.T) {
-	d := &disk{dir: t.TempDir()}
-	defer d.close()
-	data, giveBack := borrow(2)
-	defer giveBack()
-	copy(data, bytes.Repeat([]byte{1}, 2*pageSize))
-	slots, err := d.write(t.Context(), data)
-	if err != nil {
-		t.Fatal(err)
-	}
-	data[0] = 2
-	if _, err := unix.Pwrite(*d.fd, pageOf(data, 0), int64(slots[1])*pageSize); err != nil {
-		t.Fatal(err)
-	}
-	if err := d.read(t.Context(), []slotRead{{slots[0], pageOf(data, 0)}}); err != nil || data[0] != 1 {
-		t.Errorf("a whole page gave %v", err)
-	}
-	if err := d.read(t.Context(), []slotRead{{slots[1], pageOf(data, 1)}}); !errors.Is(err, ErrDamaged) {
-		t.Errorf("a damaged page gave %v", err)
-	}
 }

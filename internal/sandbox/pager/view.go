@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
@@ -115,7 +116,7 @@ func (v *View) Contents() Contents {
 // compareWritten gives back to the base the pages that have been written, and ended as they began or within a delta
 // of that. Such is the lot of most pages of an interpreter that counts references.
 func (st *Stopped) compareWritten(_ context.Context, b batch) error {
-	_, changes, giveBack, err := st.read(b)
+	_, changes, giveBack, err := st.read(b, tracee.ReadRanges)
 	giveBack()
 	st.space.commit(slices.DeleteFunc(changes, func(c change) bool { return !c.near() }))
 	return err
@@ -126,7 +127,8 @@ func InBulk(ctx context.Context) context.Context { return pagecache.InBulk(ctx) 
 
 // Read copies Offloaded pages into data, end to end.
 func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
-	// Many ranges lie in one piece, and are best read together.
+	// Many ranges lie in one piece, and are best read together. So are the slots of neighbouring pieces.
+	var fromDisk []slotRead
 	var p piece
 	var addrs []uint64
 	flush := func() error {
@@ -134,7 +136,8 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 			return nil
 		}
 		size := len(addrs) * pageSize
-		err := v.group.read(ctx, p, addrs, data[:size])
+		slots, err := v.group.readAllButSlots(ctx, p, addrs, data[:size])
+		fromDisk = append(fromDisk, slots...)
 		data = data[size:]
 		addrs = nil
 		return err
@@ -150,7 +153,10 @@ func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 			addrs = append(addrs, addr)
 		}
 	}
-	return flush()
+	if err := flush(); err != nil {
+		return err
+	}
+	return v.group.disk.read(ctx, fromDisk)
 }
 
 // Release lets the View's slots on disk be used again.

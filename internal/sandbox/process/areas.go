@@ -229,7 +229,7 @@ type survey struct {
 	private, dirty pages
 	paged          *pager.Stopped // nil if it has no such memory
 	present        uint64         // see presentBytes
-	distinct       pages          // see distinct.go
+	versions       []pager.Version
 }
 
 // survey may run for several processes at once.
@@ -255,7 +255,7 @@ func (c *capture) survey(space *addressSpace) (s survey, err error) {
 		s.present, err = presentBytes(space.pid)
 	}
 	if err == nil && c.count != nil && c.sandbox.level >= level.Four {
-		s.distinct, err = findDistinct(space, s)
+		s.versions, err = findVersions(space, s)
 	}
 	return s, err
 }
@@ -294,7 +294,7 @@ func (c *capture) saveMemory(spaces map[*frozenProcess]*addressSpace) error {
 func (c *capture) saveContents(space, parent *addressSpace, s survey) error {
 	if c.count != nil {
 		c.count.addPresent(s.present, space.paged, s.paged)
-		space.saveDistinct(s.distinct)
+		space.saveVersions(s.versions)
 	}
 	view, err := c.viewPaged(space, s)
 	if err != nil {

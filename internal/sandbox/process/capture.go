@@ -27,6 +27,8 @@ type CaptureOptions struct {
 	// Reader must be able to read what Sink is given, the last capture, and the Image that was restored.
 	Reader snapshot.Reader
 	Sink   pack.Sink
+	// LaterSink, if set, takes Sink's place for the memory that is left at Draft. It may be slower, as the sandbox no longer waits.
+	LaterSink pack.Sink
 	// External holds the caller's ends of pipes and its pty masters, by ids that Restore gives back.
 	External map[uint64]*os.File
 	// FailedReads, if set, counts the host's failures to read inherited files.

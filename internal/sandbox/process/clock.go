@@ -113,24 +113,43 @@ func readSched(tid int) (lastRan int64, switches uint64) {
 
 // A schedClock converts from the scheduler's clocks, of which each CPU has its own. They stand still while time
 // is stolen, so a converted time may be late but is never early. Use one for a moment only.
-type schedClock map[int]int64
+type schedClock struct {
+	offsets map[int]int64 // by CPU
+	// converted has its results, and earlier those of the clock before it. Those are late by less, as less had been stolen.
+	converted, earlier map[schedTime]int64
+}
+
+// A schedTime is a time on one CPU's clock.
+type schedTime struct {
+	cpu int
+	ns  int64
+}
+
+// next returns a clock for a later moment, on which the sleeps that c has seen do not seem to begin later and later.
+func (c *schedClock) next() schedClock { return schedClock{earlier: c.converted} }
 
 // asleepSince returns when an observed thread blocked, or false if that is unknown.
 func (c *schedClock) asleepSince(o observation) (int64, bool) {
 	if o.lastRan == 0 {
 		return 0, false
 	}
-	if *c == nil {
-		*c = schedClock{}
+	if c.offsets == nil {
+		c.offsets, c.converted = map[int]int64{}, map[schedTime]int64{}
 	}
-	offset, ok := (*c)[o.cpu]
+	at := schedTime{o.cpu, o.lastRan}
+	since, ok := c.earlier[at]
 	if !ok {
-		if offset, ok = schedOffset(o.cpu); !ok {
-			return 0, false
+		offset, ok := c.offsets[o.cpu]
+		if !ok {
+			if offset, ok = schedOffset(o.cpu); !ok {
+				return 0, false
+			}
+			c.offsets[o.cpu] = offset
 		}
-		(*c)[o.cpu] = offset
+		since = o.lastRan + offset
 	}
-	return o.lastRan + offset, true
+	c.converted[at] = since
+	return since, true
 }
 
 // schedOffset reads a CPU's scheduler clock by running there.

@@ -236,7 +236,7 @@ func (s *searcher) search(link string, st *unix.Statx_t) (*stubs.Findings, error
 // locate finds a file's contents in the upper layer or in the lower, by its path. It finds neither for one that has
 // been deleted, or that was inherited and has been renamed.
 func (s *searcher) locate(link string, st *unix.Statx_t) (*os.File, *snapshot.Blob) {
-	disk := s.sandbox.disk
+	disk := s.sandbox.disk.Load()
 	path, err := os.Readlink(link)
 	if disk == nil || err != nil || st.Nlink == 0 {
 		return nil, nil
@@ -276,7 +276,7 @@ type blobReader struct {
 // ReadAt fetches ahead once reads follow each other, since a program that starts may be waiting.
 func (r *blobReader) ReadAt(p []byte, offset int64) (int, error) {
 	const leastAhead, mostAhead = 2 << 20, 16 << 20
-	reader := r.sandbox.disk.Reader
+	reader := r.sandbox.disk.Load().Reader
 	if cache, ok := reader.(snapshot.Prefetcher); ok && r.ends[offset] && (offset < r.fetched.Offset || offset >= r.fetched.End()) {
 		r.fetched = snapshot.Range{Offset: offset, Length: min(max(2*r.fetched.Length, leastAhead), mostAhead, r.blob.Size()-offset)}
 		r.blob.LoadNodes(r.ctx, reader, []snapshot.Range{r.fetched})

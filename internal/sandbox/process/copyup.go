@@ -22,11 +22,13 @@ type CopyUp struct {
 	Size uint64 // without holes
 	// Sparse says that ServeFill will be called next, if the copy goes on.
 	Sparse bool
-	// Early says that the thread has copied nothing yet, and may be about to wait for another that does.
-	Early bool
+	// Restarts is how often the thread has begun this copy before, and was stopped or got a signal.
+	Restarts int
 	// Seeking says that the thread holds the lock of the original, which all sandboxes of the host share.
 	Seeking bool
 }
+
+const restartsUntilShielded, restartsUntilStopped = 2, 5
 
 // ServeCopyUp deals with a thread that is copying a file up, and waits for answer.
 //
@@ -34,7 +36,9 @@ type CopyUp struct {
 // has the file open or mapped, we call the copy off, stop the sandbox, make the thread's call for it, and give the
 // readers new descriptions (see reopen). If a debugger has the writer, or a reader with a shared mapping, and the file is
 // mapped, the call fails with ETXTBSY. So it does if such a reader is at its limits. A writer that is the child of a vfork is as one that a debugger has.
-// If nobody has the file, the thread is only kept from its own signals (see shield), and never at the cost of other sandboxes' time.
+//
+// If nobody has the file, the thread is left alone. A signal or a stop makes it begin again, through its stub or the kernel.
+// Only a copy that keeps doing so gets a shield, or at last is made by us, and never at the cost of other sandboxes' time.
 //
 // This is no security check. A program that outruns it can see only its own old file.
 func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
@@ -53,10 +57,9 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 			defer unprepared.Close()
 		}
 	}
-	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
-	signals := handledSignals(status)
-	stopsAll := held != notHeld || unprepared != nil || signals == 0 && !up.Early && s.keepsRetrying(ino) || mayTick(signals, up.Size)
-	if !stopsAll && signals == 0 {
+	stopsAll := held != notHeld || unprepared != nil || up.Restarts >= restartsUntilStopped
+	needsShield := up.Restarts >= restartsUntilShielded || up.Seeking && s.oldStubs.Load()
+	if !stopsAll && (!needsShield || !handlesSignals(tid)) {
 		answer(0)
 		return
 	}
@@ -68,13 +71,8 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer context.AfterFunc(ctx, s.gate.wake)()
-	switch {
-	case up.Seeking && held == notHeld && unprepared == nil:
-		// Other sandboxes would wait with it, so it goes without its shield unless the gate is free.
-		cancel()
-	case !stopsAll && sharesParentsMemory(tid, status):
-		// Nor can that parent stop while its child waits at the gate, so that too goes without its shield.
-		defer time.AfterFunc(vforkPatience, cancel).Stop()
+	if up.Seeking && held == notHeld && unprepared == nil {
+		cancel() // other sandboxes would wait with it, so it just tries again unless the gate is free
 	}
 	var gaveWay bool
 	done, ok := s.enterUnstalled(ctx, tid, func() {
@@ -89,8 +87,8 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		return
 	}
 	defer done()
-	if s.disk != nil && s.disk.Copying != nil {
-		defer s.disk.Copying()()
+	if disk := s.disk.Load(); disk != nil && disk.Copying != nil {
+		defer disk.Copying()()
 	}
 	f := &Frozen{stopper: newStopper(s), spares: tracedWithoutMapping(ino)}
 	defer f.Thaw()
@@ -112,17 +110,10 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 	})
 }
 
-// vforkPatience is how long the child of a vfork waits at the gate, whose holder may be waiting for its parent.
-const vforkPatience = 200 * time.Millisecond
-
-func sharesParentsMemory(tid int, status tracee.Fields) bool {
-	return compareKernel(tid, int(status.Uint("PPid", 10)), sameMemory) == 0
-}
-
 // isVforked reports whether a thread's parent waits for it in a vfork. One that runs may be on its way there, and is given that long.
 func isVforked(tid int, patience time.Duration) bool {
 	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
-	if !sharesParentsMemory(tid, status) {
+	if compareKernel(tid, int(status.Uint("PPid", 10)), sameMemory) != 0 {
 		return false
 	}
 	threads, _ := tracee.ListNumbers(int(status.Uint("PPid", 10)), "task") // it may have gone
@@ -160,26 +151,6 @@ func tracedWithoutMapping(ino uint64) func(pid int) bool {
 		tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
 		return slices.ContainsFunc(tids, isTracedByAnother) && len(sharedReadOnly(liveThread(pid, "../", pid), ".", ino)) == 0
 	}
-}
-
-// keepsRetrying counts the times that we hear of a file. Any stop makes a copy start afresh, so one that
-// takes longer than the time between two would never end, but for being made by us.
-func (s *Sandbox) keepsRetrying(ino uint64) bool {
-	const mostTimes, mostFiles = 4, 256
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.copies == nil || len(s.copies) == mostFiles {
-		s.copies = map[uint64]int{}
-	}
-	s.copies[ino]++
-	return s.copies[ino] > mostTimes
-}
-
-// mayTick reports whether a copy is to be made by us from the start, as its thread handles a timer's signal. That also
-// keeps ticks from the threads that wait for the copy. The whole sandbox waits, so the file must be small.
-func mayTick(handled, size uint64) bool {
-	const largest, timers = 16 << 20, 1<<(unix.SIGALRM-1) | 1<<(unix.SIGVTALRM-1) | 1<<(unix.SIGPROF-1)
-	return size <= largest && handled&timers != 0
 }
 
 // wasCalledOff reports whether a stopped thread is on its way back from a copy-up that has done nothing.

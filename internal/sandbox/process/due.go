@@ -98,7 +98,7 @@ func timerfdsOf(tid int) (infos []tracee.Fields) {
 }
 
 // RanSince returns what tells whether a thread has run, or has wanted to, since then. Use it for a moment only.
-func RanSince(since time.Time) func(tid int) bool {
+func (s *Sandbox) RanSince(since time.Time) func(tid int) bool {
 	began := monotonic() - int64(time.Since(since))
 	var clock schedClock
 	return func(tid int) bool {
@@ -113,7 +113,7 @@ func RanSince(since time.Time) func(tid int) bool {
 		o := observation{cpu: int(stat.Field(39))}
 		o.lastRan, _ = readSched(tid)
 		asleep, known := clock.asleepSince(o)
-		return !known || asleep > began
+		return (!known || asleep > began) && !s.sleepers.sleptThrough(tid, since)
 	}
 }
 

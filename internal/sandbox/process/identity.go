@@ -30,13 +30,13 @@ type Disk struct {
 	Filler      Filler
 	// Copying, if set, is called before a copy-up that a freeze would have to wait for.
 	Copying func() (done func())
+	// AnnounceFirstTries, if set, is called before processes are restored whose stubs do not repeat a first write.
+	AnnounceFirstTries func()
 }
 
 // SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.
 func (s *Sandbox) SetDisk(disk Disk) {
-	s.mu.Lock() // a notice takes it before it reads the disk
-	defer s.mu.Unlock()
-	s.disk = &disk
+	s.disk.Store(&disk)
 }
 
 func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
@@ -48,8 +48,8 @@ func (s *Sandbox) mountedDisk() (stubs.Disk, error) {
 		return stubs.Disk{}, fmt.Errorf("the sandbox's root: %w", err)
 	}
 	disk := stubs.Disk{Device: root.Dev, HighestInode: math.MaxUint32}
-	if s.disk != nil {
-		disk.HighestInode = uint32(s.disk.Tree.MaxIno())
+	if s.disk.Load() != nil {
+		disk.HighestInode = uint32(s.disk.Load().Tree.MaxIno())
 		s.mounted.Store(&disk)
 	}
 	return disk, nil

@@ -3,16 +3,25 @@ package process
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
 )
 
 // Never is the time until the next timer of a sandbox that has none.
 const Never = time.Duration(math.MaxInt64)
+
+// A quietThread is a live one, as Idle found it.
+type quietThread struct {
+	// switches is how often it had blocked, and pending the signals that waited for it or for its process.
+	switches, pending uint64
+	stopped           bool
+}
 
 // Idle reports, without stopping anything, whether every thread is blocked, and how long until the first of their
 // timeouts. It cannot see timers: Pending.NextTimer, from a capture that follows, has the last word.
@@ -29,7 +38,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 		return false, 0, err
 	}
 	next = Never
-	quiet, asleep := map[int]uint64{}, 0
+	quiet := map[int]quietThread{}
 	var clock schedClock
 	for i := 0; i < len(pids); i++ {
 		tids, err := tracee.ListNumbers(pids[i], "task")
@@ -43,11 +52,17 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 				return false, 0, nil //nolint:nilerr // it has just exited
 			}
 			pids = append(pids, children...)
-			quiet[tid] = status.Uint("voluntary_ctxt_switches", 10)
-			switch status.Get("State")[0] {
-			case 'Z', 'T':
+			state := status.Get("State")[0]
+			if state == 'Z' {
+				continue
+			}
+			quiet[tid] = quietThread{
+				switches: status.Uint("voluntary_ctxt_switches", 10), pending: status.Uint("SigPnd", 16) | status.Uint("ShdPnd", 16), stopped: state == 'T',
+			}
+			switch state {
+			case 'T':
 			case 'S':
-				asleep++
+				s.NoteStatus(tid, status)
 				next = min(next, s.untilWake(tid, clocks, &clock))
 			default:
 				next = 0
@@ -59,7 +74,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.quiet, s.asleep = quiet, asleep
+	s.quiet = quiet
 	return true, next, nil
 }
 
@@ -155,26 +170,24 @@ func hasReceiveTimeout(tid, number int) bool {
 // nextTimer returns how long the captured sandbox would have done nothing, if left alone.
 func (c *capture) nextTimer() time.Duration {
 	c.sandbox.mu.Lock()
-	quiet, since, sleepers := c.sandbox.quiet, c.sandbox.quietSince, c.sandbox.asleep
+	quiet, since := c.sandbox.quiet, c.sandbox.quietSince
 	c.sandbox.mu.Unlock()
-	if !c.files.TCPQuietSince(since) {
+	if !c.files.TCPQuietSince(since) || c.hasNews(quiet) {
 		return 0
 	}
 	next := Never
 	for _, t := range c.threads {
 		// A thread that has run since Idle may have given work to one that we had stopped already.
-		switches, seen := quiet[t.TID]
+		was, seen := quiet[t.TID]
 		switch {
-		case t.StopSignal != 0:
-		case !seen || !t.sleep.interrupted || t.status.Uint("voluntary_ctxt_switches", 10) != switches+1:
+		case (t.StopSignal != 0) != was.stopped: // which may be what its parent waits for
+			return 0
+		case was.stopped:
+		case !seen || !t.sleep.interrupted || t.status.Uint("voluntary_ctxt_switches", 10) != was.switches+1:
 			return 0
 		default:
-			sleepers--
 			next = min(next, t.sleep.untilWake(t.TID, c.clocks))
 		}
-	}
-	if sleepers > 0 { // one has exited or stopped, which may be what another waits for
-		return 0
 	}
 	for _, p := range c.state.Processes {
 		for _, timer := range p.Timers {
@@ -189,4 +202,29 @@ func (c *capture) nextTimer() time.Duration {
 		}
 	}
 	return max(next, 0)
+}
+
+// hasNews reports whether anything has happened since Idle that would have roused a thread, had we not stopped it first:
+// an exit, a signal, or the expiry of a timerfd.
+func (c *capture) hasNews(quiet map[int]quietThread) bool {
+	for tid := range quiet {
+		if c.threads[tid] == nil {
+			return true
+		}
+	}
+	for i, p := range c.processes {
+		saved := c.state.Processes[i]
+		var before uint64
+		for _, t := range p.threads {
+			before |= quiet[t.TID].pending
+		}
+		pending := signalSet(saved.Pending)
+		for _, t := range saved.Threads {
+			pending |= signalSet(t.Pending)
+		}
+		if pending&^before != 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.state.Files.GetFiles(), func(file *fds.File) bool { return file.GetTimerfd().GetTicks() > 0 })
 }

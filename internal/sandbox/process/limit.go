@@ -21,7 +21,7 @@ const oursInEach = 96 << 10
 // together have more than limit and UnsharedBytes. It calls killing first. The processes stand still meanwhile, and init must not
 // start commands. It calls counted while they still do. It returns how much of their memory is copies that the pager has made, and they have not written.
 //
-// In doubt it counts too little. Pages that the pager holds count as distinct.go says.
+// In doubt it counts too little. Pages that the pager holds count as versions.go says.
 func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, counted func()) (copied uint64, err error) {
 	f, err := s.freeze(ctx, false)
 	if err != nil {
@@ -138,8 +138,9 @@ func presentBytes(pid int) (uint64, error) {
 func (c *memoryCount) addPresent(size uint64, space *pager.Space, stopped *pager.Stopped) uint64 {
 	if c.present += size; stopped != nil {
 		theirs, copies := stopped.Held()
-		origins := heldPages(theirs).origins()
-		c.held.add(origins, space.Distinct)
+		origins := movedPages(theirs).origins()
+		versions, _ := space.Versions()
+		c.held.add(origins, versions)
 		c.copied += min(copies, size) // those that it has shared since a fork are not all its own
 		size = less(size+origins.bytes(), copies)
 	}
@@ -191,7 +192,7 @@ func (r *restorer) countUnshared() error {
 	var chores []chore
 	for _, m := range r.members() {
 		l := r.layouts[m.Pid]
-		count.held.add(l.paged(), l.distinct)
+		count.held.add(l.paged(), l.versions)
 		count.copied += l.early.bytes()
 		largest = max(largest, l.paged().bytes()+l.copied.bytes())
 		chores = append(chores, m.own(func(context.Context) error {

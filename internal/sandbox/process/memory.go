@@ -41,14 +41,14 @@ type layout struct {
 	patched pages
 	// early are the private and patched pages that it is given at once: if they are few, those that it is likely to touch.
 	early pages
-	// distinct are the pages that it shared with no other process.
-	distinct pages
+	// versions say which pages it did not share with which other processes.
+	versions []pager.Version
 }
 
 func (l *layout) paged() pages { return l.base.union(l.own).union(l.private) }
 
 func (l *layout) sumAreas() {
-	*l = layout{areas: l.areas, early: l.early, distinct: l.distinct}
+	*l = layout{areas: l.areas, early: l.early, versions: l.versions}
 	for _, a := range l.areas {
 		l.base = l.base.addAll(a.base)
 		l.own = l.own.addAll(a.own)
@@ -122,19 +122,18 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 	var allPaged, repeated uint64
 	var private pages // of the processes so far
 	for _, p := range saved.Processes {
-		l := &layout{}
+		versions, err := decodeVersions(p.GetMemory().GetAreas())
+		if err != nil {
+			return nil, err
+		}
+		l := &layout{versions: versions}
 		var paged uint64
 		for _, area := range p.GetMemory().GetAreas() {
 			a, err := planArea(area, occasion)
 			if err != nil {
 				return nil, err
 			}
-			distinct, err := decodePages(area.Distinct, span{Start: area.Start, End: area.End})
-			if err != nil {
-				return nil, err
-			}
 			l.areas = append(l.areas, a)
-			l.distinct = l.distinct.addAll(distinct)
 			paged += a.base.bytes() + a.own.bytes() + a.private.bytes()
 		}
 		if allPaged += paged; allPaged > maxPaged {
@@ -282,7 +281,7 @@ func (r *restorer) fillAreas(m member, userfault *tracee.Call) ([]chore, error) 
 		return nil, err
 	}
 	r.spaces[m.Pid] = space
-	space.Distinct = l.distinct
+	space.SetVersions(l.versions)
 	if r.showsAbsent(m.Pid) {
 		r.sandbox.paged.note(m.threads[0].TID, m.Pid, space, false)
 	}
@@ -440,7 +439,7 @@ func (r *restorer) remember() error {
 			continue
 		}
 		l := r.layouts[p.Pid]
-		absent.add(l.paged(), l.distinct)
+		absent.add(l.paged(), l.versions)
 		last := &content{blob: r.blobs[p.Memory.Own-1], held: l.paged().union(l.copied)}
 		for _, a := range l.areas {
 			whole := pages{{Start: a.Start, End: a.End}}
@@ -457,7 +456,7 @@ func (r *restorer) remember() error {
 		}
 		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last}
 	}
-	s.bases, s.loads = bases, r.planLoads()
+	s.bases, s.loads, s.own = bases, r.planLoads(), r.planOwn()
 	s.lastFiles = r.state.Files.Watches()
 	s.absent.Store(absent.bytes())
 	return nil

@@ -84,6 +84,7 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering turn) {
 			continue
 		}
 		s := found.(*Sandbox)
+		s.calls.Add(1)
 		if n.isLargeCall() {
 			serving.Go(func() { s.attend(n, func() { s.answerLargeCall(n) }) })
 			continue
@@ -100,6 +101,9 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering turn) {
 		})
 	}
 }
+
+// Calls counts the system calls that have been reported to ServeNotices.
+func (s *Sandbox) Calls() int64 { return s.calls.Load() }
 
 func (s *Sandbox) dispatch(n *notice, serving *sync.WaitGroup, answering turn) {
 	later := func(answer func()) { serving.Go(func() { s.attend(n, answer) }) }

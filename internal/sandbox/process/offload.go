@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -46,6 +47,8 @@ type visit struct {
 	process *frozenProcess
 	maps    []tracee.Mapping
 	paged   *pager.Space // nil if it has none
+	// hasCompany says that the sandbox has another process. alone says that none of those has paged memory, or enough to be offloaded.
+	hasCompany, alone bool
 }
 
 // visitEach calls fn for each process that has written at least that much.
@@ -97,7 +100,16 @@ func (f *Frozen) visit(p *frozenProcess, all allMappings, fn func(*visit) error)
 	if v.paged, err = f.findPaged(v.maps, scratch); err != nil {
 		return err
 	}
+	v.hasCompany, v.alone = len(f.processes) > 1, f.isAlone(p, v.paged)
 	return fn(v)
+}
+
+func (f *Frozen) isAlone(p *frozenProcess, paged *pager.Space) bool {
+	spaces := f.sandbox.memory.Spaces()
+	isLarge := func(other *frozenProcess) bool {
+		return other != p && other.threads != nil && writtenBytes(other) >= leastOffload
+	}
+	return (spaces == 0 || spaces == 1 && paged != nil) && !slices.ContainsFunc(f.processes, isLarge)
 }
 
 func (v *visit) offload(ctx context.Context) error {
@@ -137,12 +149,18 @@ func (v *visit) offload(ctx context.Context) error {
 		return err
 	}
 	// Each process would get its own copy of a shared page back. Small gaps between those are not worth a call each.
-	shared, err := pager.SharedPages(v.process.pid, stopped.Private())
-	if err != nil {
-		return err
+	var shared pages
+	if v.hasCompany {
+		if shared, err = pager.SharedPages(v.process.pid, stopped.Private()); err != nil {
+			return err
+		}
 	}
-	kept = kept.union(pages(shared).coarse(smallArea))
-	before := heldOrigins(stopped)
+	kept = kept.union(shared.coarse(smallArea))
+	if v.alone {
+		v.paged.SetVersions(nil) // they would tell its pages from nobody's
+	} else {
+		noteOwn(v.paged, stopped, shared)
+	}
 	err = stopped.Offload(ctx, movable.union(adopted).minus(kept), func(ranges []span) error {
 		v.sandbox.absent.Add(writtenBytes(v.process))
 		for _, r := range ranges {
@@ -151,9 +169,7 @@ func (v *visit) offload(ctx context.Context) error {
 		return v.flush()
 	})
 	// It may have stored some even if it has failed.
-	after := heldOrigins(stopped)
-	v.paged.Distinct = after.minus(before).union(v.paged.Distinct)
-	if after.bytes() >= leastShown {
+	if stopped.HeldBytes() >= leastShown {
 		v.sandbox.paged.note(v.process.pid, int32(v.process.threads[0].status.Uint("NStgid", 10)), v.paged, true)
 	}
 	return err

@@ -72,6 +72,9 @@ func (f *Frozen) findPaged(maps []tracee.Mapping, scratch *tracee.Scratch) (*pag
 	if errors.Is(err, pager.ErrNoSpace) && pagedRanges(maps) == nil {
 		return nil, nil //nolint:nilnil // most processes have none
 	}
+	if err == nil && pagedRanges(maps) == nil {
+		space.SetVersions(nil) // a child that it has forked since got no Space, and so has none of these
+	}
 	return space, err
 }
 

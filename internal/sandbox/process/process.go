@@ -108,6 +108,7 @@ type Sandbox struct {
 	memory    *pager.Group
 	absent    atomic.Uint64 // see AbsentBytes
 	unshared  atomic.Uint64 // see UnsharedBytes
+	calls     atomic.Int64  // see Calls
 	denials   denials
 	paged     pagedProcesses
 	// ownCalls is set while the threads that run are making calls for us, which may copy files up.
@@ -122,10 +123,11 @@ type Sandbox struct {
 	calledOff sync.Map
 	filling   sync.Map   // the threads whose files are being filled, or just were
 	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
-	disk      *Disk
+	disk      atomic.Pointer[Disk]
 	mounted   atomic.Pointer[stubs.Disk] // see mountedDisk
 	// formerDevice is set in a family that began with stubs.FormerDevice.
 	formerDevice atomic.Bool
+	oldStubs     atomic.Bool // see noteOldStubs
 	searched     searchedFiles
 	// A notice can cost the daemon as much as its process has mappings, and every thread can send one.
 	// So a sandbox's calls are planned one at a time, and it is prepared for one debugger at a time.
@@ -134,6 +136,8 @@ type Sandbox struct {
 	offering, describing turn
 	// starting is for programs that get their stubs, which may block one too.
 	starting turn
+	// fills is for files that we copy up, each with buffers of its own.
+	fills    turn
 	detours  detours
 	sleepers sleepers
 	// life ends with Close.
@@ -148,14 +152,13 @@ type Sandbox struct {
 	// bases are the pager's files that are mapped, each with the offsets at which it stands for a program's data.
 	// The map is replaced, never changed.
 	bases      map[fileID]pages
-	loads      []load           // see LoadShared
-	trackers   map[int]*tracker // by process
-	sleeps     map[int]sleep    // by thread: the calls that restart_syscall stands for
-	quiet      map[int]uint64   // by thread: how often it had blocked when Idle last said yes
-	quietSince time.Time        // when that Idle began
-	asleep     int              // how many threads it found sleeping
-	copies     map[uint64]int   // by inode number: see keepsRetrying
-	tracings   map[int]tracing  // by thread
+	loads      []load              // see LoadShared
+	own        []ownPages          // see FetchOwn
+	trackers   map[int]*tracker    // by process
+	sleeps     map[int]sleep       // by thread: the calls that restart_syscall stands for
+	quiet      map[int]quietThread // by thread, when Idle last said yes
+	quietSince time.Time           // when that Idle began
+	tracings   map[int]tracing     // by thread
 	lastFiles  *fds.State
 	empties    map[uint64]bool      // for fds, under the gate
 	readings   map[int]clockReading // by thread, under the gate
@@ -192,7 +195,7 @@ func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
 	s := &Sandbox{init: initPID, level: level.Top, namespace: namespace, memory: memory, empties: map[uint64]bool{},
 		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
-		offering: make(turn, 1), describing: make(turn, 4), starting: make(turn, 4)}
+		offering: make(turn, 1), describing: make(turn, 4), starting: make(turn, 4), fills: make(turn, 2)}
 	s.life, s.endLife = context.WithCancel(context.Background())
 	s.gate.changed.L = &s.gate.mu
 	memory.StopWith(s.standStill)

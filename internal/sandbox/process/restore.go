@@ -24,8 +24,10 @@ import (
 
 // RestoreOptions says where an Image's memory is to be found.
 type RestoreOptions struct {
-	Reader   snapshot.Reader
-	Occasion Occasion
+	Reader snapshot.Reader
+	// WasActive says that the sandbox was in use when it was paused, and so will probably be again at once. See FetchOwn.
+	WasActive bool
+	Occasion  Occasion
 	// CapturedAt, if set, is the time on the sandbox's monotonic clock from which it has run for this restore. See rewindClocks.
 	CapturedAt time.Duration
 	// Rewound, if set, is told by how much the sandbox's clocks have been put back.
@@ -126,6 +128,7 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	}
 	s.searched.load(r.state.Searched)
 	s.formerDevice.Store(showsFormerDevice(r.state))
+	s.noteOldStubs(r.state)
 	r.layouts = r.plan.layouts
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err

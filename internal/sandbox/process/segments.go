@@ -26,7 +26,7 @@ func (r *restorer) segmentEnds() (map[uint32]uint64, error) {
 			if err != nil {
 				return nil, err
 			}
-			if ends[a.File] = 0; fixed || r.sandbox.disk == nil { // with no Disk, nothing is known of layers
+			if ends[a.File] = 0; fixed || r.sandbox.disk.Load() == nil { // with no Disk, nothing is known of layers
 				ends[a.File] = roundUp(size)
 			}
 		}

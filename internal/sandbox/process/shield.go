@@ -6,12 +6,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/process/state"
+	"github.com/forkyard/forkyard/internal/sandbox/process/stubs"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// A signal aborts a copy-up, and fails the call with EINTR unless its handler has SA_RESTART, which /proc does not
-// show. No other file system does that. So a thread that handles any signal makes its call again in a stub, with those
-// signals blocked. It is not traced meanwhile, so a long copy holds up neither other threads nor a capture. The frame,
+// A signal aborts a copy-up, so one that takes longer than the time between two signals would never end.
+// A thread that keeps beginning again therefore makes its call in a stub, with the signals that it handles
+// blocked. It is not traced meanwhile, so a long copy holds up neither other threads nor a capture. The frame,
 // below the red zone, is {return address, result, the signals, the program's first four arguments}.
 var shieldStub = []byte{
 	0x0f, 0x05, // syscall
@@ -35,9 +37,22 @@ const (
 	shieldAddr  = stubAddr + pageSize
 )
 
-// handledSignals returns those that would run a handler in a thread now.
-func handledSignals(status tracee.Fields) uint64 {
-	return status.Uint("SigCgt", 16) &^ status.Uint("SigBlk", 16)
+// noteOldStubs finds processes that were saved at level 1. Their stubs repeat no call, so even their first try gets the shield.
+func (s *Sandbox) noteOldStubs(saved *state.State) {
+	isOld := func(page *stubs.Page) bool { return stubs.Edition(page.Edition) == stubs.First }
+	if !slices.ContainsFunc(saved.Processes, func(p *state.Process) bool { return slices.ContainsFunc(p.Memory.GetStubs(), isOld) }) {
+		return
+	}
+	s.oldStubs.Store(true)
+	if disk := s.disk.Load(); disk != nil && disk.AnnounceFirstTries != nil {
+		disk.AnnounceFirstTries()
+	}
+}
+
+// handlesSignals reports whether any would run a handler in a thread now.
+func handlesSignals(tid int) bool {
+	status, _ := tracee.ReadFields(tid, "status") // empty if it was killed
+	return status.Uint("SigCgt", 16)&^status.Uint("SigBlk", 16) != 0
 }
 
 // shield sends a thread whose copy-up has been called off through the stub. It returns false if the thread has no room

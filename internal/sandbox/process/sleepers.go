@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +20,39 @@ type sleepers struct {
 	looking  bool
 	unseen   map[int]bool
 	observed map[int]observation
+	counts   map[int]switchCount
+}
+
+// A switchCount says how often a thread had blocked by a time. Unlike the scheduler's clock, it is not blurred by stolen time.
+type switchCount struct {
+	switches uint64
+	at       time.Time
+}
+
+// NoteStatus is given the status of a thread that sleeps, which has just been read. It is for RanSince.
+func (s *Sandbox) NoteStatus(tid int, status tracee.Fields) {
+	all, switches := &s.sleepers, status.Uint("voluntary_ctxt_switches", 10)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.counts == nil {
+		all.counts = map[int]switchCount{}
+	}
+	if switches != all.counts[tid].switches {
+		all.counts[tid] = switchCount{switches, time.Now()}
+	}
+}
+
+// sleptThrough reports whether a thread is still in a sleep that was noted before then.
+func (all *sleepers) sleptThrough(tid int, since time.Time) bool {
+	all.mu.Lock()
+	count, ok := all.counts[tid]
+	all.mu.Unlock()
+	// The status says that a thread sleeps a moment before its switch is counted. Once it shows its call, that has been.
+	if !ok || !count.at.Before(since) || !observe(tid).blocked {
+		return false
+	}
+	status, err := tracee.ReadFields(tid, "status")
+	return err == nil && status.Uint("voluntary_ctxt_switches", 10) == count.switches
 }
 
 // NoteAsleep is told of the threads that have fallen asleep since the last time. lives tells which others are still there. It does not wait.
@@ -30,6 +64,7 @@ func (s *Sandbox) NoteAsleep(tids []int, lives func(tid int) bool) {
 		all.unseen, all.observed = map[int]bool{}, map[int]observation{}
 	}
 	maps.DeleteFunc(all.observed, func(tid int, _ observation) bool { return !lives(tid) })
+	maps.DeleteFunc(all.counts, func(tid int, _ switchCount) bool { return !lives(tid) })
 	maps.DeleteFunc(all.unseen, func(tid int, _ bool) bool { return !lives(tid) })
 	for _, tid := range tids {
 		all.unseen[tid] = true

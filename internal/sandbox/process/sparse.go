@@ -17,8 +17,10 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// The first write to a sparse file takes two tries, as does the first change to one that is larger than its thread's
-// RLIMIT_FSIZE. ServeCopyUp calls the first off and has the file prepared, since that needs the lock that the copying
+// The data of a sparse or large file is usually copied by ServeTemporaryFill, which stops nobody.
+//
+// It takes two tries if some sandbox has copied up only the file's attributes, as does the first change to a file that is larger
+// than its thread's RLIMIT_FSIZE. ServeCopyUp calls the first off and has the file prepared, since that needs the lock that the copying
 // thread holds. The thread then starts again, and ServeFill copies the data while it waits. Whatever goes wrong, the
 // thread is left to make an ordinary copy.
 
@@ -27,6 +29,7 @@ type Filler interface {
 	IsPrepared(file int) bool
 	PrepareFill(file int) error
 	Fill(ctx context.Context, file int, data snapshot.Blob) error
+	FillTemporary(ctx context.Context, thread int, path, original string, data snapshot.Blob) error
 }
 
 // ServeFill reports whether it has copied the data of the file that a thread is copying up.
@@ -42,22 +45,59 @@ func ServeFill(tid int, ino uint64, data snapshot.Blob) bool {
 		return false
 	}
 	defer file.Close()
-	if !s.disk.Filler.IsPrepared(int(file.Fd())) {
+	if !s.disk.Load().Filler.IsPrepared(int(file.Fd())) {
 		return false
 	}
+	return s.fillFor(tid, func(ctx context.Context) error { return s.disk.Load().Filler.Fill(ctx, int(file.Fd()), data) }) == nil
+}
+
+// ServeTemporaryFill copies the data that a thread has passed over, and returns what its call is to fail with.
+// After EINTR its stub makes the call again, and it then copies the data in another way.
+func ServeTemporaryFill(tid int, ino uint64, original string, data snapshot.Blob) unix.Errno {
+	namespace, _ := namespaceOf(tid)
+	found, ok := sandboxes.Load(namespace)
+	if !ok || found.(*Sandbox).disk.Load() == nil {
+		return unix.EINTR
+	}
+	s := found.(*Sandbox)
+	var path string
+	if file := s.fileBeingCopied(tid, ino); file != nil {
+		path, _ = os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd()))) // it is only a hint
+		_ = file.Close()
+	}
+	switch err := s.fillFor(tid, func(ctx context.Context) error {
+		return s.disk.Load().Filler.FillTemporary(ctx, tid, path, original, data)
+	}); {
+	case err == nil:
+		return 0
+	case errors.Is(err, unix.ENOSPC):
+		return unix.ENOSPC
+	default:
+		return unix.EINTR
+	}
+}
+
+// fillFor calls fill for a thread that waits for it, until that is killed.
+func (s *Sandbox) fillFor(tid int, fill func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go cancelWhenKilled(ctx, cancel, tid)
-	s.filling.Store(tid, file)
-	defer time.AfterFunc(freezeTimeout/2, func() { s.filling.CompareAndDelete(tid, file) })
-	if s.disk.Copying != nil {
-		defer s.disk.Copying()()
+	s.filling.Store(tid, ctx)
+	defer time.AfterFunc(freezeTimeout/2, func() { s.filling.CompareAndDelete(tid, ctx) })
+	if s.disk.Load().Copying != nil {
+		defer s.disk.Load().Copying()()
 	}
-	err := s.disk.Filler.Fill(ctx, int(file.Fd()), data)
+	select {
+	case s.fills <- struct{}{}:
+		defer func() { <-s.fills }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := fill(ctx)
 	if err != nil && !errors.Is(err, unix.ENOSPC) && ctx.Err() == nil {
-		slog.Warn("a sparse file is copied up with its holes", "thread", tid, "error", err)
+		slog.Warn("a sparse or large file is left to be copied whole", "thread", tid, "error", err)
 	}
-	return err == nil
+	return err
 }
 
 var errFilling = errors.New("its file is being filled")
@@ -92,7 +132,7 @@ func (s *Sandbox) unpreparedFile(up CopyUp) *os.File {
 	// An ordinary copy that runs out of room leaves no trace, but one into a prepared file changes its mtime.
 	var disk unix.Statfs_t
 	fits := unix.Fstatfs(int(file.Fd()), &disk) == nil && disk.Bavail*uint64(disk.Bsize) > up.Size+up.Size/64
-	if !fits || s.disk.Filler.IsPrepared(int(file.Fd())) {
+	if !fits || s.disk.Load().Filler.IsPrepared(int(file.Fd())) {
 		_ = file.Close()
 		return nil
 	}
@@ -101,12 +141,12 @@ func (s *Sandbox) unpreparedFile(up CopyUp) *os.File {
 
 // prepareFill needs the sandbox to be stopped, so that nobody is copying the file.
 func (s *Sandbox) prepareFill(file *os.File) bool {
-	return s.disk.Filler.PrepareFill(int(file.Fd())) == nil && s.disk.Filler.IsPrepared(int(file.Fd()))
+	return s.disk.Load().Filler.PrepareFill(int(file.Fd())) == nil && s.disk.Load().Filler.IsPrepared(int(file.Fd()))
 }
 
 // fileBeingCopied finds the file by the arguments of the thread's call, or returns nil.
 func (s *Sandbox) fileBeingCopied(tid int, ino uint64) *os.File {
-	if s.disk == nil {
+	if s.disk.Load() == nil {
 		return nil
 	}
 	// The thread has just looked the path up, so this takes no time. But if the path has been changed since, a

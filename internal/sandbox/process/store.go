@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -11,6 +12,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
 	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -48,6 +50,7 @@ type store struct {
 	scattering sync.Mutex
 	started    chan struct{}
 	start      func()
+	finishing  atomic.Bool
 	spaces     []*addressSpace
 	views      []*pager.View
 }
@@ -60,9 +63,22 @@ func newStore(ctx context.Context, sandbox *Sandbox, options CaptureOptions) *st
 	return s
 }
 
+// sink returns where memory goes now.
+func (s *store) sink() pack.Sink {
+	if s.options.LaterSink != nil && s.finishing.Load() {
+		return s.options.LaterSink
+	}
+	return s.options.Sink
+}
+
+// Add implements pack.Sink.
+func (s *store) Add(ctx context.Context, hash chunk.Hash, data []byte) (pack.Location, error) {
+	return s.sink().Add(ctx, hash, data)
+}
+
 // stages reports whether the chunks go straight on to an upload.
 func (s *store) stages() bool {
-	_, stages := s.options.Sink.(pack.Staging)
+	_, stages := s.sink().(pack.Staging)
 	return stages
 }
 
@@ -106,7 +122,7 @@ func (s *store) add(space *addressSpace, previous *content, dirty pages, view *p
 			next.blob, err = e.Finish(s.ctx)
 		}
 		if err == nil && deltas != nil {
-			space.deltas, err = snapshot.WriteBytes(s.ctx, s.options.Sink, deltas)
+			space.deltas, err = snapshot.WriteBytes(s.ctx, s, deltas)
 		}
 		return err
 	})
@@ -197,7 +213,7 @@ func (s *store) edit(previous, next *content) (*snapshot.BlobEditor, error) {
 	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
-	e := snapshot.Edit(s.options.Reader, s.options.Sink, previous.blob)
+	e := snapshot.Edit(s.options.Reader, s, previous.blob)
 	if err := e.Truncate(s.ctx, tracee.UserTop); err != nil {
 		return nil, err
 	}
@@ -266,6 +282,7 @@ func (s *store) wait() error {
 // finish returns blobs with those of all address spaces added, and tells each space where its own are.
 func (s *store) finish(blobs []snapshot.Blob) ([]snapshot.Blob, error) {
 	defer s.cancel()
+	s.finishing.Store(true)
 	s.start()
 	if err := s.wait(); err != nil {
 		return nil, err

@@ -22,6 +22,12 @@ type TimerWatch struct {
 	Thorough bool
 
 	answers map[int]timerAnswer // by process
+	clock   schedClock
+	// At the last look, of that sandbox when it had used that much CPU time, the first timer was due after soonest.
+	sandbox  *Sandbox
+	used     time.Duration
+	lookedAt time.Time
+	soonest  time.Duration
 }
 
 type timerAnswer struct {
@@ -30,12 +36,21 @@ type timerAnswer struct {
 }
 
 // Due returns the sessions that have a process, or a descendant of one, with a timer that falls due within that time.
-func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, within time.Duration) (sessions []uint32) {
+// used is the sandbox's CPU time. While that stays the same no timer can have been set, and so there is nothing to read.
+func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, used, within time.Duration) (sessions []uint32) {
+	if s == w.sandbox && used == w.used && w.soonest-time.Since(w.lookedAt) >= within {
+		return nil
+	}
 	clocks, err := s.readOffsets()
 	if err != nil {
 		return nil
 	}
-	var clock schedClock
+	w.sandbox, w.used, w.lookedAt, w.soonest = s, used, time.Now(), Never
+	isDue := func(left time.Duration) bool {
+		w.soonest = min(w.soonest, left)
+		return left < within
+	}
+	w.clock = w.clock.next()
 	known := w.answers
 	w.answers = map[int]timerAnswer{}
 	var visit func(pid int) (due bool)
@@ -50,20 +65,22 @@ func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, within time.Duration) 
 			if own, _ := tracee.ReadFields(tid, "status"); !strings.HasPrefix(own.Get("State"), "S") {
 				continue
 			}
-			if left := s.untilWake(tid, clocks, &clock); left > 0 {
-				due = due || left < within
+			if left := s.untilWake(tid, clocks, &w.clock); left > 0 {
+				due = isDue(left) || due
 			}
 		}
-		due = due || len(tids) > 0 && timerfdIsDue(pid, within)
+		due = due || len(tids) > 0 && isDue(firstTimerfd(pid))
 		if !due && w.mayHaveTimers(pid, status) {
 			answer := known[pid]
 			if time.Since(answer.at) > answerLife {
 				answer = answer.ask(ctx, s, pid)
 				status, _ = tracee.ReadFields(pid, "status") // it gives no answer if it has ended meanwhile
 			}
+			w.soonest = min(w.soonest, answer.remaining())
 			w.answers[pid], due = answer, answer.due(within) && w.mayHaveTimers(pid, status) || status.Uint("ShdPnd", 16)&alarmBit != 0
 		}
 		if due {
+			w.soonest = 0
 			sessions = append(sessions, uint32(status.Uint("NSsid", 10)))
 		}
 		return due
@@ -75,15 +92,17 @@ func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, within time.Duration) 
 	return sessions
 }
 
-func timerfdIsDue(pid int, within time.Duration) bool {
+// firstTimerfd returns how long until one of a process's timerfds expires, or Never.
+func firstTimerfd(pid int) time.Duration {
+	first := Never
 	for _, info := range timerfdsOf(pid) {
 		var sec, nsec uint64
 		_, _ = fmt.Sscanf(info.Get("it_value"), "(%d, %d)", &sec, &nsec)
-		if left := time.Duration(decodeTime(sec, nsec, time.Nanosecond)); left > 0 && left < within {
-			return true
+		if left := time.Duration(decodeTime(sec, nsec, time.Nanosecond)); left > 0 {
+			first = min(first, left)
 		}
 	}
-	return false
+	return first
 }
 
 func (w *TimerWatch) mayHaveTimers(pid int, status tracee.Fields) bool {
@@ -102,6 +121,14 @@ func (a timerAnswer) ask(ctx context.Context, s *Sandbox, pid int) timerAnswer {
 		}
 	})
 	return a
+}
+
+// remaining is zero for a process that has yet to answer, or whose answer is due to be renewed.
+func (a timerAnswer) remaining() time.Duration {
+	if time.Since(a.at) > answerLife {
+		return 0
+	}
+	return a.left - time.Since(a.at)
 }
 
 // due is true in doubt, once a process has long given no answer. Programs that set no alarm have handlers too, such as sort.

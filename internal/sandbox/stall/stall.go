@@ -71,6 +71,8 @@ func (c Cause) chargedAs() Cause {
 // Lost is the time that one command has lost.
 type Lost struct {
 	By [none]time.Duration
+	// Brief is in none of those: see Verdict.
+	Brief time.Duration
 	// Loading is the part of it that a Verdict has called Waited.
 	Loading time.Duration
 	// Fetching is the part of that which was for the store, and Fetched how many bytes it has had for it.
@@ -90,6 +92,9 @@ func (l Lost) Excused() time.Duration {
 	}
 	return total
 }
+
+// Taken returns all the time that the platform has taken from the command.
+func (l Lost) Taken() time.Duration { return l.Excused() + l.Brief }
 
 // Overdrawn returns by how much Loading is beyond what may stop a deadline. Without a limit a command
 // that keeps its host loading would never end.
@@ -241,7 +246,7 @@ func (m *Meter) Close() {
 }
 
 // Total returns for how long the sandbox, or any one of its commands, has been held up on this host, except by its own doing.
-func (m *Meter) Total() time.Duration { return m.total.Lost().Excused() }
+func (m *Meter) Total() time.Duration { return m.total.Lost().Taken() }
 
 // FaultSince returns the reason of the last fault that has held the sandbox up since then, however briefly, or "".
 func (m *Meter) FaultSince(since time.Time) string { return m.own.preview().lastFault.since(since) }
@@ -321,6 +326,9 @@ func (m *Meter) Charge(since time.Time, v Verdict) {
 		a.lost.By[v.Cause] += waited
 		a.lost.By[CPU] += cores
 		a.lost.Loading += waited
+		if brief := min(v.Brief, room-waited-cores); brief > 0 {
+			a.lost.Brief, a.briefUntil = a.lost.Brief+brief, now
+		}
 		if v.Cause == Store && waited > 0 {
 			a.lost.Fetching += waited
 			a.lost.Fetched += max(v.Fetched, int64(waited.Seconds()*LeastFetchRate))
@@ -409,7 +417,9 @@ type Account struct {
 	stretch time.Duration
 	// paidUntil is how far Charge has counted. A hold that reaches back before it adds nothing there.
 	paidUntil time.Time
-	lag       lag
+	// briefUntil is the same for Lost.Brief. A hold that reaches back before it takes that time over.
+	briefUntil time.Time
+	lag        lag
 	// arrears is how much more time the faults that add up have lately taken than they have left.
 	arrears                     time.Duration
 	lastFault, lastInterruption fault
@@ -530,7 +540,12 @@ func (a *Account) chargeLocked(until time.Time) {
 	}
 	h := a.meter.inForceLocked(a.holds...)
 	if h.cause != none {
-		a.lost.By[h.cause.chargedAs()] += max(until.Sub(latest(a.through, a.paidUntil)), 0)
+		from := latest(a.through, a.paidUntil)
+		held := max(until.Sub(from), 0)
+		a.lost.By[h.cause.chargedAs()] += held
+		if h.cause != Own {
+			a.lost.Brief -= min(a.lost.Brief, held, max(a.briefUntil.Sub(from), 0))
+		}
 	}
 	a.held, a.through = a.heldUntilLocked(until), until
 	if h.cause.addsUp() {

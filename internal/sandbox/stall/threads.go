@@ -8,12 +8,19 @@ import (
 )
 
 // WaitOf judges a thread by its status, and by the function in which it sleeps.
-func WaitOf(thread int, status tracee.Fields) Wait {
+func WaitOf(thread int, status tracee.Fields) Wait { return WaitAgain(thread, status, Asleep) }
+
+// WaitAgain is WaitOf for a thread whose last sleep is known. The kernel names no function for one that has only just gone to sleep, or
+// has been woken since its status was read. Among many short waits that is often so, and it is then taken to sleep as it last did.
+func WaitAgain(thread int, status tracee.Fields, last Wait) Wait {
 	state := status.Get("State")
 	if strings.HasPrefix(state, "R") {
 		return Runnable
 	}
 	function, _ := tracee.ReadFile(thread, "wchan") // one that has ended waits for nothing
+	if strings.TrimSpace(function) == "0" && last != Asleep && (strings.HasPrefix(state, "S") || strings.HasPrefix(state, "D")) {
+		return last
+	}
 	return waitIn(state, function)
 }
 
@@ -41,7 +48,7 @@ var sleepPlaces = []struct {
 }{
 	{Asleep, []string{"vfork", "kernel_clone", "refrigerator"}},
 	{ForSharedFile, []string{"fuse_file_llseek"}},
-	{ForFile, []string{"fuse", "request_wait_answer"}},
+	{ForFile, []string{"fuse", "request_wait_answer", "d_alloc_parallel", "d_wait_lookup"}}, // the last two follow a sibling's lookup
 	{ForMemory, []string{"userfault"}},
 	{ForDaemon, []string{"seccomp"}},
 	{ForPage, []string{"folio_wait", "folio_lock"}},

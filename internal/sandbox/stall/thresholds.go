@@ -1,11 +1,15 @@
 package stall
 
-import "time"
+import (
+	"time"
+
+	"github.com/forkyard/forkyard/internal/sandbox/tick"
+)
 
 // These are all the thresholds of rule 9. docs/promises.md gives them in words, and journal/one-meter.md says why each is as it is.
 const (
 	// Interval is how often the host's parts, and the threads of each sandbox that has a command, are looked at.
-	Interval = 50 * time.Millisecond
+	Interval = tick.Interval
 	// JobInterval is the same for a sandbox with no command, while neither it nor its host has trouble.
 	JobInterval = time.Second
 
@@ -38,8 +42,10 @@ const (
 	StoreRequest, DiskRequest = 8 * time.Millisecond, 400 * time.Microsecond
 
 	// Each time that a waiting thread is woken, it has had an answer. That is worth QuickAnswer of the wait if it may have
-	// come from the store, or is a page of memory, and LocalAnswer otherwise. So asking much of a healthy host earns nothing.
+	// come from the store, or is a page of memory, and LocalAnswer otherwise. So asking much of a healthy host stops no deadline.
 	QuickAnswer, LocalAnswer = 100 * time.Microsecond, 5 * time.Millisecond
+	// DaemonCall is a little more than an idle host takes to answer a system call. Up to MostCallTime of that can be saved up.
+	DaemonCall, MostCallTime = 500 * time.Microsecond, 10 * Interval
 	// LeastCoreShare is the least part of a look that counts as a wait for cores. Waking a thread on an idle core takes time too.
 	LeastCoreShare = 0.1
 )

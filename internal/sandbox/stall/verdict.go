@@ -46,6 +46,8 @@ type Look struct {
 	Used, Delayed time.Duration
 	// CPUs is how many cores it is owed.
 	CPUs int
+	// Ordinary is how much of a wait for the daemon an idle host would have cost it too.
+	Ordinary time.Duration
 }
 
 // Loading counts the threads that may be waiting for the store.
@@ -114,6 +116,8 @@ func (p Part) beyondOwn(elapsed time.Duration, threads int) time.Duration {
 type Conditions struct {
 	Outage      Outage
 	Store, Disk Part
+	// FileHeld says that the daemon is keeping a thread waiting that has the lock of an inherited file.
+	FileHeld bool
 }
 
 // A Verdict says what a sandbox has lost between two looks.
@@ -123,6 +127,8 @@ type Verdict struct {
 	// Waited is for its data or its disk, and is reported under Cause. Cores is for those. Both stop its deadlines.
 	Waited, Cores time.Duration
 	Cause         Cause
+	// Brief is the rest of its waits for the host's own servers. It is lost too, but stops no deadline.
+	Brief time.Duration
 	// Fetched is its share of the store's bytes.
 	Fetched int64
 	// Late is what a slow part has cost it, for Reason. It is negative if that part has done more than its least.
@@ -156,7 +162,10 @@ func Judge(l Look, c Conditions) (v Verdict) {
 		v.Late, v.Reason = c.Store.beyondOwn(l.Elapsed, l.Loading()), SlowStore
 	case l.Threads[ForSharedFile] > 0 && l.Threads[ForFile] == 0:
 		v.Waited, v.Cause = unanswered(answer), Host
-		v.Late, v.Reason = min(l.Unbroken, l.Elapsed), SharedFile
+		// Otherwise the lock goes from sibling to sibling as fast as they get cores, and a want of those is no fault.
+		if c.FileHeld || c.Store.Slow || l.Unbroken >= BusyFilesSilence {
+			v.Late, v.Reason = min(l.Unbroken, l.Elapsed), SharedFile
+		}
 	case c.Disk.Slow && l.Writing() > 0 && (!c.Store.Busy || l.Loading() == 0):
 		v.Waited, v.Cause = max(c.Disk.beyondOwn(l.Elapsed, l.Writing()), 0), Host
 		v.Late, v.Reason = l.Elapsed-c.Disk.Work, SlowDisk // sharing a disk that is fast enough is like sharing cores
@@ -176,5 +185,34 @@ func Judge(l Look, c Conditions) (v Verdict) {
 			v.Cores = min(time.Duration(share*float64(l.Elapsed)), l.Elapsed-v.Waited)
 		}
 	}
+	v.Brief = max(l.served()-v.Waited-v.Cores, 0)
 	return v
+}
+
+// served estimates for how long the sandbox has waited for lazyfs, the pager and the daemon. It forgives no answer, because a
+// program's own timer runs on however the wait is divided. Threads that have the sandbox's cores meanwhile lose nothing.
+func (l Look) served() time.Duration {
+	span, waiting := l.Elapsed, l.Threads[ForFile]+l.Threads[ForMemory]+l.Threads[ForPage]+l.Threads[ForSharedFile]
+	if waiting == 0 {
+		span, waiting = l.Elapsed-l.Ordinary, l.Threads[ForDaemon]
+	}
+	wanted := max(min(waiting+l.Threads[Runnable], l.CPUs), 1)
+	return span * time.Duration(min(waiting, max(wanted-l.Threads[Runnable], 0))) / time.Duration(wanted)
+}
+
+// A CallTime is the time that a sandbox's recent calls to the daemon would take on an idle host. Every sandbox pays that
+// for each program that it starts, so it is not lost. The zero value has MostCallTime in hand.
+type CallTime struct {
+	calls int64
+	spent time.Duration
+}
+
+// Ordinary returns Look.Ordinary for a sandbox that has made that many calls in all.
+func (c *CallTime) Ordinary(l Look, calls int64) (ordinary time.Duration) {
+	c.spent, c.calls = max(c.spent-time.Duration(max(calls-c.calls, 0))*DaemonCall, 0), calls
+	if l.Threads[ForDaemon] > 0 {
+		ordinary = min(MostCallTime-c.spent, l.Elapsed)
+	}
+	c.spent += ordinary
+	return ordinary
 }

@@ -54,6 +54,10 @@ func TestTheRule(t *testing.T) {
 		"a lazyfs that is short of cores": {look: reader, want: by{Host: lasts}},
 		"its own first write":             {look: Look{Threads: threads{ForFile: 1, ForSharedFile: 1}, Unbroken: lasts}, want: by{Host: lasts}},
 		"a stranger's first write":        {look: Look{Threads: threads{ForSharedFile: 1}, Unbroken: lasts}, want: by{Host: lasts}, behind: true},
+		"a stranger's fill": {
+			look: Look{Threads: threads{ForSharedFile: 1}, Unbroken: second}, host: Conditions{FileHeld: true}, want: by{Host: lasts}, behind: true,
+		},
+		"siblings that need a core to pass a lock on": {look: Look{Threads: threads{ForSharedFile: 1}, Unbroken: second}, want: by{Host: lasts}},
 		"a disk that it keeps busy": {
 			look: Look{Threads: threads{ForDisk: 1}}, host: Conditions{Disk: Part{Slow: true, Work: second, Waiting: 1}},
 		},
@@ -94,6 +98,56 @@ func TestTheRule(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each case is a second in which every look finds the same. None stops a deadline.
+func TestBriefWaitsAreLostToo(t *testing.T) {
+	for name, test := range map[string]struct {
+		look  Look
+		calls int64 // to the daemon, between two looks
+		want  time.Duration
+	}{
+		"first writes":                {look: Look{Threads: threads{ForFile: 1}, Answers: 100}, want: time.Second},
+		"page faults":                 {look: Look{Threads: threads{ForMemory: 1}, Answers: 1000}, want: time.Second},
+		"pages from the host's cache": {look: Look{Threads: threads{ForPage: 1}, Answers: 100}, want: time.Second},
+		"one of two threads":          {look: Look{Threads: threads{ForFile: 1, Runnable: 1}, Answers: 100}, want: time.Second / 2},
+		"one beside all that it owns": {look: Look{Threads: threads{ForFile: 1, Runnable: 2}, Answers: 100}},
+		"calls to an idle daemon":     {look: Look{Threads: threads{ForDaemon: 1}}, calls: 100},
+		"calls to one with few cores": {look: Look{Threads: threads{ForDaemon: 1}}, calls: 10, want: time.Second - MostCallTime - 19*10*DaemonCall},
+		"a wait for one of its locks": {look: Look{Threads: threads{ForOther: 1}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				meter := NewTracker().NewMeter()
+				command, look := meter.Open(Lost{}), test.look
+				look.Elapsed, look.CPUs = Interval, 2
+				var callTime CallTime
+				for n := range int64(time.Second / Interval) {
+					since := time.Now()
+					time.Sleep(Interval)
+					look.Ordinary = callTime.Ordinary(look, n*test.calls)
+					meter.Charge(since, Judge(look, Conditions{}))
+				}
+				if got := command.Lost(); got.Excused() != 0 || got.Taken() != test.want || meter.Total() != test.want {
+					t.Errorf("got %+v, and %v in all", got, meter.Total())
+				}
+			})
+		})
+	}
+}
+
+func TestAnOutageThatIsFoundLateCountsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter := NewTracker().NewMeter()
+		command, began := meter.Open(Lost{}), time.Now()
+		time.Sleep(time.Second)
+		meter.Charge(began, Verdict{Brief: time.Second})
+		time.Sleep(time.Second)
+		meter.Await(Outage{Cause: Silence, Reason: "silent"}, began, time.Now())
+		if got := command.Lost(); got.Excused() != 2*time.Second || got.Brief != 0 {
+			t.Errorf("got %+v", got)
+		}
+	})
 }
 
 func TestACommandCatchesUp(t *testing.T) {

@@ -77,13 +77,30 @@ func ReadRanges(pid int, where []Range, data []byte) error {
 	return nil
 }
 
-// WriteRanges is WriteMemory for at most 1,024 ranges, which lie end to end in data.
-func WriteRanges(pid int, where []Range, data []byte) error {
+// ReadUnshared is ReadRanges for at most 1,024 ranges whose pages no other process maps. It saves a copy, and a call for each range.
+func ReadUnshared(pid int, where []Range, data []byte) error {
+	done, _ := unix.ProcessVMReadv(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remoteVector(where), 0)
+	for len(where) > 0 && done >= int(where[0].Size()) {
+		done -= int(where[0].Size())
+		where, data = where[1:], data[where[0].Size():]
+	}
+	if len(where) == 0 {
+		return nil
+	}
+	return ReadRanges(pid, where, data)
+}
+
+func remoteVector(where []Range) []unix.RemoteIovec {
 	remote := make([]unix.RemoteIovec, len(where))
 	for i, r := range where {
 		remote[i] = unix.RemoteIovec{Base: uintptr(r.Start), Len: int(r.Size())}
 	}
-	done, _ := unix.ProcessVMWritev(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
+	return remote
+}
+
+// WriteRanges is WriteMemory for at most 1,024 ranges, which lie end to end in data.
+func WriteRanges(pid int, where []Range, data []byte) error {
+	done, _ := unix.ProcessVMWritev(pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remoteVector(where), 0)
 	for _, r := range where {
 		if done -= int(r.Size()); done < 0 {
 			if err := WriteMemory(pid, r.Start, data[:r.Size()]); err != nil {

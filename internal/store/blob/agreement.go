@@ -6,8 +6,10 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"errors"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -15,11 +17,16 @@ import (
 
 // A live replica passes any guard, as it has whatever its original has. But what is written to it stays there. So each endpoint is
 // once given an object of its own, and takes no guarded write while another endpoint of the cluster's store has said that it lacks that.
+//
+// Among many endpoints, every host asking each about every other would overwhelm any store. There only the first to be used is
+// compared with all. Each further one is compared when it is first used, with a few that have agreed: what reaches those reaches all.
 
 const (
+	// fewEndpoints is how many are all compared with each other, and how many others any check asks.
+	fewEndpoints = 4
 	// agreementWait bounds a comparison, and so the wait of a first write beside an endpoint that is silent.
 	agreementWait = time.Second
-	// agreementRest lies between the comparisons that have left something open.
+	// agreementRest lies between the comparisons that have left something open, for each endpoint that was silent in the last.
 	agreementRest = 5 * time.Second
 	// ComparisonsPrefix has their objects, which are empty. One that is still wanted is written again within comparisonLife.
 	ComparisonsPrefix = "comparisons/"
@@ -50,6 +57,11 @@ type agreement struct {
 	// compared is closed at the end of the first comparison in which the endpoint took its object, or else of the latest.
 	compared chan struct{}
 	tookOne  bool
+	// unanswered counts the endpoints that have said nothing in the last comparison.
+	unanswered int
+	// withAll says that it has been compared with all others. If not, through is an endpoint that had agreed, and has its writes.
+	withAll bool
+	through *agreement
 	// silentAt has the mark that the endpoint showed when another, which lacks its object, was first found silent.
 	silentAt map[*minio.Core]string
 }
@@ -58,9 +70,16 @@ type agreement struct {
 func (g *guarding) agreementOf(s *s3Store, c *minio.Core) (_ *agreement, compared <-chan struct{}) {
 	known, _ := g.agreements.LoadOrStore(c, &agreement{sees: map[*minio.Core]bool{}, silentAt: map[*minio.Core]string{}})
 	a := known.(*agreement)
+	vouched := a.isVouchedFor()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if seeing, _ := a.countLocked(); !a.running && seeing < len(s.endpoints.all)-1 && time.Since(a.ended) > agreementRest {
+	seeing, lacking := a.countLocked()
+	rest := agreementRest
+	if lacking == 0 {
+		rest *= time.Duration(max(a.unanswered, 1))
+	}
+	mayWait := lacking == 0 && a.tookOne && (vouched || s.other.throttle.current() != nil || s.reads.throttle.current() != nil)
+	if !a.running && !mayWait && seeing < len(s.endpoints.all)-1 && time.Since(a.ended) > rest {
 		done := make(chan struct{})
 		if a.running = true; !a.tookOne {
 			a.compared = done
@@ -74,6 +93,22 @@ func (g *guarding) agreementOf(s *s3Store, c *minio.Core) (_ *agreement, compare
 		}()
 	}
 	return a, a.compared
+}
+
+// agrees reports whether the endpoint's writes are taken to reach all others.
+func (a *agreement) agrees() bool {
+	a.mu.Lock()
+	_, lacking := a.countLocked()
+	withAll := a.withAll
+	a.mu.Unlock()
+	return lacking == 0 && (withAll || a.isVouchedFor())
+}
+
+func (a *agreement) isVouchedFor() bool {
+	a.mu.Lock()
+	through := a.through
+	a.mu.Unlock()
+	return through != nil && through.agrees()
 }
 
 func (a *agreement) countLocked() (seeing, lacking int) {
@@ -94,7 +129,7 @@ func (a *agreement) lacking() int {
 
 // compareAll has the comparisons under way before a guarded write needs them, once the guard has something to look for.
 func (g *guarding) compareAll(ctx context.Context, store Store) {
-	if s, ok := store.(*s3Store); ok && len(s.endpoints.all) > 1 && g.guard(ctx, emptyView{}) != nil {
+	if s, ok := store.(*s3Store); ok && len(s.endpoints.all) > 1 && len(s.endpoints.all) <= fewEndpoints && g.guard(ctx, emptyView{}) != nil {
 		for _, e := range s.endpoints.all {
 			g.agreementOf(s, e.client)
 		}
@@ -118,7 +153,37 @@ func (g *guarding) checkAgreement(ctx context.Context, s *s3Store, c *minio.Core
 	return nil
 }
 
+// references returns a few endpoints that have agreed. For each it gives the agreement, its own or another, that was made with all.
+func (g *guarding) references(s *s3Store, c *minio.Core) map[*minio.Core]*agreement {
+	found := map[*minio.Core]*agreement{}
+	for _, i := range mathrand.Perm(len(s.endpoints.all)) {
+		other := s.endpoints.all[i].client
+		known, ok := g.agreements.Load(other)
+		if !ok || other == c || len(found) == fewEndpoints/2 || !known.(*agreement).agrees() {
+			continue
+		}
+		a := known.(*agreement)
+		a.mu.Lock()
+		found[other] = cmp.Or(a.through, a)
+		a.mu.Unlock()
+	}
+	return found
+}
+
 func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) {
+	a.mu.Lock()
+	withAll := a.withAll || len(s.endpoints.all) <= fewEndpoints
+	a.mu.Unlock()
+	var references map[*minio.Core]*agreement
+	if !withAll {
+		g.comparingWithAll.Lock()
+		references = g.references(s, c)
+		if withAll = len(references) == 0; withAll {
+			defer g.comparingWithAll.Unlock()
+		} else {
+			g.comparingWithAll.Unlock()
+		}
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), agreementWait)
 	defer cancel()
 	if a.probe == "" {
@@ -128,16 +193,33 @@ func (g *guarding) compare(s *s3Store, c *minio.Core, a *agreement) (took bool) 
 	defer lent.end()
 	if took = s.tryPut(ctx, c, name, lent, sum[:], s.isExpress) == nil; took {
 		var all sync.WaitGroup
+		var unanswered atomic.Int64
 		for _, e := range s.endpoints.all {
-			if e.client != c {
-				all.Go(func() {
-					if !g.lookForProbe(ctx, endpointView{s, e.client, g.prefix}, a) {
-						g.outlast(endpointView{s, c, g.prefix}, e.client, a)
-					}
-				})
+			sees, spoke := a.wordOf(e.client)
+			reference := references[e.client]
+			if e.client == c || reference == nil && (sees || !withAll && !spoke) {
+				continue
 			}
+			all.Go(func() {
+				if !g.lookForProbe(ctx, endpointView{s, e.client, g.prefix}, a) {
+					unanswered.Add(1)
+					g.outlast(endpointView{s, c, g.prefix}, e.client, a)
+					return
+				}
+				a.mu.Lock()
+				defer a.mu.Unlock()
+				if reference != nil && a.sees[e.client] {
+					a.through = reference
+				}
+			})
 		}
 		all.Wait()
+		a.mu.Lock()
+		a.unanswered = int(unanswered.Load())
+		if withAll {
+			a.withAll, a.through = true, nil
+		}
+		a.mu.Unlock()
 	}
 	if a.lacking() == 0 {
 		a.probe = ""

@@ -73,3 +73,54 @@ func TestAReplicaThatStopsWhileBehindHoldsNoWriteUpForGood(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// manyEndpoints returns a store with that many, of which the first replicas lead to a live replica. It counts their requests.
+func manyEndpoints(t *testing.T, endpoints, replicas int) (store Store, original string, requests *atomic.Int64) {
+	original, replica, requests := ownStore(t, new(atomic.Bool)), ownStore(t, new(atomic.Bool)), new(atomic.Int64)
+	hasObject := func(r *http.Request) bool {
+		res, err := http.Get("http://" + original + r.URL.Path)
+		return err == nil && res.Body.Close() == nil && res.StatusCode == http.StatusOK
+	}
+	var hosts []string
+	for i := range endpoints {
+		hosts = append(hosts, proxyTo(t, func(r *http.Request) string {
+			requests.Add(1)
+			if i < replicas && (r.Method != http.MethodGet || !hasObject(r)) {
+				return replica
+			}
+			return original
+		}))
+	}
+	return guardedByMark(openHosts(t, hosts...)), original, requests
+}
+
+// On 400 hosts with 72 endpoints, the comparisons alone kept a store from answering.
+func TestComparisonsGrowOnlyWithTheEndpointsThatAreUsed(t *testing.T) {
+	const endpoints, packs = 40, 10
+	store, _, requests := manyEndpoints(t, endpoints, 0)
+	check(t, store.Put(t.Context(), "write-probe", nil))
+	if n := requests.Load(); n >= endpoints {
+		t.Errorf("a write that needs no guard has made %d requests", n)
+	}
+	var all sync.WaitGroup
+	for i := range packs {
+		all.Go(func() { check(t, store.Put(t.Context(), fmt.Sprint("packs/", i), nil)) })
+	}
+	all.Wait()
+	// The bound leaves room for the hedges of a busy machine. Comparing every pair takes 1,560 reads.
+	if n := requests.Load(); n > 3*(endpoints+10*packs) {
+		t.Errorf("%d packs have made %d requests", packs, n)
+	}
+}
+
+// OU-15. Endpoints of one replica do not vouch for each other, however many they are.
+func TestNoneOfManyEndpointsOfAReplicaTakesAWrite(t *testing.T) {
+	store, original, _ := manyEndpoints(t, 6, 4)
+	only := openHosts(t, original)
+	for i := range 10 {
+		name := fmt.Sprint("packs/", i)
+		check(t, store.Put(t.Context(), name, nil))
+		_, err := only.Get(t.Context(), "cluster/"+name, 0, 1)
+		check(t, err)
+	}
+}

@@ -34,12 +34,13 @@ type crossCheck struct {
 }
 
 // crossCheck is part of a try of a Put, which c has taken. It makes no request of a store with one endpoint.
-// If no other endpoint answers, the write counts: the store must work with all but one of them away.
+// If none of the few that it asks answers, the write counts: the store must work with all but one of them away.
 func (s *s3Store) crossCheck(ctx context.Context, c *minio.Core, name string) error {
 	g, guarded := ctx.Value(guardKey{}).(*guarding)
 	if !guarded {
 		return nil
 	}
+	awaited, unawaited := 0, 0
 	for _, i := range rand.Perm(len(s.endpoints.all)) {
 		other := s.endpoints.all[i]
 		check := &crossCheck{store: s, guarding: g, taker: c, other: other, name: name}
@@ -49,7 +50,11 @@ func (s *s3Store) crossCheck(ctx context.Context, c *minio.Core, name string) er
 			if err := check.await(ctx); !errors.Is(err, errNoSay) {
 				return err
 			}
-		case other.checks.Load() < mostSlowChecks:
+			if awaited++; awaited == fewEndpoints-1 {
+				return nil
+			}
+		case other.checks.Load() < mostSlowChecks && unawaited < fewEndpoints-1:
+			unawaited++
 			check.decided.Store(true)
 			go func() { _ = check.ask() }() // it acts on what it finds
 		}

@@ -37,6 +37,8 @@ type guarding struct {
 	recovered sync.Map
 	// agreements has each endpoint's.
 	agreements sync.Map
+	// comparingWithAll is held while one of many endpoints is compared with all others.
+	comparingWithAll sync.Mutex
 }
 
 // Guarded is Prefixed, but asks isCurrent about each Put under that prefix. An endpoint that fails hasMark has no say about others' writes.
@@ -117,7 +119,7 @@ func (s *s3Store) passGuard(ctx context.Context, c *minio.Core) error {
 	if at, ok := g.passed.Load(c); ok && time.Since(at.(time.Time)) < guardRest {
 		return nil
 	}
-	err := g.isCurrent(ctx, endpointView{s, c, g.prefix})
+	err := g.isCurrent(ctx, &sparingView{endpointView: endpointView{s, c, g.prefix}})
 	if err == nil {
 		err = g.checkAgreement(ctx, s, c)
 	}
@@ -164,4 +166,38 @@ func (v endpointView) Names(ctx context.Context, prefix string) (names []string,
 		names = append(names, strings.TrimPrefix(o.Key, v.prefix))
 	}
 	return names, ctx.Err() // a cancelled listing just stops
+}
+
+// A sparingView is for the guard, which every save of every host waits for. A guard lists what it has not found by name, and a
+// listing costs a store far more than a read. So only the store's word that an object is missing may lead to one.
+type sparingView struct {
+	endpointView
+	// failure is that of the last read, unless the store has answered it.
+	failure error
+}
+
+// Has tries again if the store refuses the read for its rate. Giving up would cost the whole write once more.
+func (v *sparingView) Has(ctx context.Context, name string) bool {
+	for throttle := &v.store.reads.throttle; ; {
+		began := time.Now()
+		_, isObjects, err := v.store.read(ctx, v.client, v.prefix+name, 0, 1)
+		if !isThrottled(err) {
+			if v.failure = err; isFinal(err) {
+				v.failure = nil
+			}
+			return err == nil && isObjects
+		}
+		holdRename(ctx, true)
+		throttle.note(began, err)
+		if queue := throttle.current(); queue != nil {
+			queue.await(ctx, true)
+		}
+	}
+}
+
+func (v *sparingView) Names(ctx context.Context, prefix string) ([]string, error) {
+	if v.failure != nil {
+		return nil, v.failure
+	}
+	return v.endpointView.Names(ctx, prefix)
 }

@@ -2,11 +2,13 @@ package blob
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,14 +18,45 @@ import (
 // ProbeTimeout is how long a store may be silent for a probe before it counts as unreachable.
 const ProbeTimeout = 10 * time.Second
 
-// Probe returns nil if the store answers. It asks for an object that never exists.
+// probeNames is how many names a probe tries. Each lies on other disks, and one disk that is slow is no outage.
+const probeNames = 4
+
+// Probe returns nil if the store answers. It asks for objects that never exist: for one, and for more while it has no answer.
 func Probe(ctx context.Context, store Store) error {
-	_, err := ProbeFor(ctx, store, "probe")
-	return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, probeNames)
+	for asked := 1; ; asked++ {
+		go func() {
+			_, err := probe(ctx, store, "probe-"+rand.Text())
+			results <- err
+		}()
+		var next <-chan time.Time
+		if asked < probeNames {
+			next = time.After(tryTimeout / 2)
+		}
+		select {
+		case err := <-results:
+			return err
+		case <-next:
+		}
+	}
 }
 
-// ProbeFor is Probe for an object that seldom exists. It returns the object's first bytes, if it does.
+// ProbeFor is Probe for an object that seldom exists. It returns the object's first bytes, if it does and they arrive in time.
 func ProbeFor(ctx context.Context, store Store, name string) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var answersOthers atomic.Bool
+	defer time.AfterFunc(ProbeTimeout/2, func() { answersOthers.Store(Probe(ctx, store) == nil) }).Stop()
+	data, err := probe(ctx, store, name)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && answersOthers.Load() {
+		return nil, nil
+	}
+	return data, err
+}
+
+func probe(ctx context.Context, store Store, name string) ([]byte, error) {
 	if s, _ := bucketOf(store); s == nil { // only a bucket counts its own silence
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, ProbeTimeout)
@@ -66,10 +99,16 @@ func IsFull(err error) bool {
 func ProbeWrite(ctx context.Context, store Store, writer string, size int) error {
 	name := "write-probe-" + url.PathEscape(writer)
 	err := store.Put(asProbe(ctx), name, make([]byte, size))
-	if err == nil {
-		_ = store.Delete(asProbe(ctx), name) // or else the next probe does
+	if err != nil {
+		return err
 	}
-	return err
+	remove := func() { _ = store.Delete(asProbe(ctx), name) } // or else the next probe does
+	if s, _ := bucketOf(store); s != nil && s.limitsNames {
+		time.AfterFunc(tryTimeout, remove)
+	} else {
+		remove()
+	}
+	return nil
 }
 
 // Names lists the objects under a prefix that has few.

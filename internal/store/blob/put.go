@@ -21,12 +21,14 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	}
 	// MD5 is the one check that every S3 but Express makes before it acknowledges.
 	sum := md5.Sum(data)
-	ctx, leave, err := s.window.enter(ctx, int64(len(data)))
+	holdRename(ctx, true)
+	sending, leave, err := s.window.enter(ctx, int64(len(data)))
 	if err != nil {
 		return describe("put", name, err)
 	}
+	holdRename(ctx, false)
 	defer leave()
-	ctx = WithCheck(ctx, func([]byte) bool { return true }) // a refusal is the answer only once every endpoint has had its turn
+	ctx = WithCheck(sending, func([]byte) bool { return true }) // a refusal is the answer only once every endpoint has had its turn
 	lent := lend(data)
 	defer lent.end()
 	var failed atomic.Bool

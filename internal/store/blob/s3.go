@@ -41,6 +41,8 @@ type s3Store struct {
 	// long is for tries that do much at once, which are never hedged.
 	long                *pace
 	isExpress, isGoogle bool
+	// limitsNames says that a name may be changed only once a second. The refusal looks like that of a store that is overloaded.
+	limitsNames bool
 	// wantsChecksum says that the store's ETags are no MD5s, as under SSE-KMS. refusesChecksum says that it takes no other.
 	wantsChecksum, refusesChecksum atomic.Bool
 }
@@ -98,7 +100,7 @@ func newTransport(tls bool) (*http.Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = 64
+	transport.MaxIdleConnsPerHost = 128
 	transport.DialContext = newDialer().DialContext
 	transport.ResponseHeaderTimeout = 0 // only its call may give up a first try
 	return transport, nil
@@ -129,6 +131,9 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 		bucket: cfg.bucket, endpoints: &endpoints{}, window: sendWindow{size: firstWindow},
 		reads: newReadPace(), other: newPace(200 * time.Millisecond), long: newPace(time.Hour),
 		isExpress: s3utils.IsS3ExpressBucket(cfg.bucket), isGoogle: s3utils.IsGoogleEndpoint(url.URL{Host: cfg.hosts[0]}),
+	}
+	if s.limitsNames = s.isGoogle || strings.HasSuffix(cfg.hosts[0], ".r2.cloudflarestorage.com"); s.limitsNames {
+		s.other.floor = time.Second
 	}
 	for _, host := range cfg.hosts {
 		client, err := cfg.newClient(host, keys, sender)

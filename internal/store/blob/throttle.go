@@ -15,9 +15,13 @@ import (
 const (
 	// These are in tries a second. Above mostRate the throttle is lifted.
 	leastRate, firstRate, mostRate = 10, 200, 2000
-	rateCut                        = 0.7
+	// All hosts together go as low as leastOfAll, which is under any cloud's limit, and begin at no more than firstOfAll.
+	leastOfAll, firstOfAll = 600, 4000
+	rateCut                = 0.7
 	// The nth round trip in a row without a refusal raises the rate by n times this, so that it is soon back after an outage.
 	rateGrowth = 0.01
+	// Each also adds a step. That is most to the slowest hosts, which would otherwise stay slow, and finish last.
+	rateStep, stepOfAll = 0.2, 45
 	// throttleIdle is how long a throttle stays without being used.
 	throttleIdle = 5 * time.Second
 )
@@ -30,6 +34,27 @@ type throttle struct {
 	streak   int
 	cutAt    time.Time
 	raisedAt time.Time
+	// hosts is how many share the store, if that is known.
+	hosts int
+}
+
+// Share tells a store how many hosts use it at once.
+func Share(store Store, hosts int) {
+	if s, _ := bucketOf(store); s != nil {
+		for _, p := range []*pace{s.reads, s.other} {
+			p.throttle.share(hosts)
+		}
+	}
+}
+
+func (t *throttle) share(hosts int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.hosts = hosts
+}
+
+func (t *throttle) shareLocked(ofOne, ofAll float64) float64 {
+	return min(ofOne, ofAll/float64(max(t.hosts, 1)))
 }
 
 // A try that receives from urgent or from other has its turn.
@@ -66,14 +91,14 @@ func (t *throttle) note(began time.Time, err error) {
 	switch throttled := isThrottled(err); {
 	case throttled && t.queue == nil:
 		t.queue = &turnQueue{make(chan struct{}), make(chan struct{}), make(chan struct{})}
-		t.rate, t.streak, t.cutAt = firstRate, 0, time.Now()
+		t.rate, t.streak, t.cutAt = t.shareLocked(firstRate, firstOfAll), 0, time.Now()
 		go t.giveTurns(t.queue)
 	case t.queue == nil || !began.After(t.cutAt): // it says nothing of the present rate
 	case throttled:
-		t.rate, t.streak, t.cutAt = max(t.rate*rateCut, leastRate), 0, time.Now()
+		t.rate, t.streak, t.cutAt = max(t.rate*rateCut, t.shareLocked(leastRate, leastOfAll)), 0, time.Now()
 	case (err == nil || isFinal(err)) && began.After(t.raisedAt):
 		t.streak, t.raisedAt = t.streak+1, time.Now()
-		t.rate *= 1 + rateGrowth*float64(t.streak)
+		t.rate += t.rate*rateGrowth*float64(t.streak) + t.shareLocked(rateStep, stepOfAll)
 	}
 }
 

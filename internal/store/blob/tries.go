@@ -18,7 +18,7 @@ import (
 // elsewhere once the first is late by recent standards, and takes whichever answers.
 //
 // A busy store also serves the tries that were given up. So a call never gives up its first, which keeps its place in the
-// queue. When that is silent, later ones knock before they ask for much, and from the third on they are repeats, which take turns.
+// queue. Later reads, and later writes once it is silent, knock before they ask for much. From the third on they are repeats, which take turns.
 const (
 	// CallTimeout is how long a call may be silent. It outlasts the store's own failover, which took up to 33 s on Ceph.
 	// All timeouts count from when a byte or the queue last moved, so that nothing fails for its size, a slow link or a busy store.
@@ -214,10 +214,11 @@ func callKnocking[T any](ctx context.Context, es *endpoints, p *pace, size int64
 			return none, err
 
 		case <-next.C:
-			if len(running) > 1 {
+			if len(running) > 1 || sent > 0 && size >= leastKnocked && isRenamed(ctx) { // it would only queue at the same disks
 				continue
 			}
 			if queue := p.throttle.current(); queue != nil && len(running) == 0 && !isProbe(ctx) { // hedges have their own bound
+				holdRename(ctx, true)
 				if queue.await(ctx, !IsOptional(ctx) && (p.reads || size < leastWindowed)); ctx.Err() != nil {
 					continue
 				}
@@ -263,7 +264,7 @@ func callKnocking[T any](ctx context.Context, es *endpoints, p *pace, size int64
 			if sent++; sent == 1 {
 				a.onOverdue = func() { ended <- &outcome{attempt: a, err: context.DeadlineExceeded} }
 			}
-			knocks := knock != nil && size >= leastKnocked && (wasSilent || beside != nil && a.paid == 0)
+			knocks := knock != nil && size >= leastKnocked && (wasSilent || beside != nil && (p.reads || a.paid == 0))
 			go func() {
 				o := &outcome{attempt: a}
 				if knocks {
@@ -319,6 +320,9 @@ func callKnocking[T any](ctx context.Context, es *endpoints, p *pace, size int64
 				}
 			} else {
 				failed[a.endpoint]++
+				if !a.overdue.Load() {
+					holdRename(ctx, true)
+				}
 				p.spend(-a.paid)
 				es.judge(a.endpoint, false)
 				next.Reset(rand.N(backoff))

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +17,8 @@ const (
 	leastRun, runGap = 8, 2 * time.Second
 	// mostRuns bounds the readers that are followed, and mostRunPacks the packs of each.
 	mostRuns, mostRunPacks = 1024, 1024
-	// wideReads is how many reads of over maxRequest are made at once, unless somebody waits for them.
-	wideReads = 8
+	// Reads of over maxRequest may be one part in wideShare of all that are made at once, unless somebody waits for them.
+	wideShare = 4
 	// leastWorth is a gap that costs even a nearby store less than half of what another request does.
 	leastWorth = 256 << 10
 )
@@ -106,6 +107,51 @@ func (c *Cache) PrefetchAround(refs []pack.Ref) {
 		}
 		return nil
 	})
+}
+
+// PrefetchWide is Prefetch for many megabytes that lie together and are not wanted yet. It makes requests of up to a pack.
+// It fetches nothing once such calls have lately filled most of the disk's cache, as they would then push out each other's chunks.
+func (c *Cache) PrefetchWide(ctx context.Context, refs []pack.Ref) error {
+	var bytes int64
+	refs = slices.Compact(refs)
+	for _, ref := range refs {
+		bytes += int64(ref.Length)
+	}
+	if bytes == 0 || !c.mirror.hasRoom() || !c.fetchedAhead.take(bytes, c.mirror.maxBytes*3/4) {
+		return nil
+	}
+	bytes = min(bytes, mostUnwritten)
+	if err := c.mirror.unwritten.Acquire(ctx, bytes); err != nil {
+		return err
+	}
+	defer c.mirror.unwritten.Release(bytes)
+	defer c.mirror.writeOut(ctx, refs)
+	return waitAll(ctx, c.fetchAs(refs, func(missing []pack.Ref) (started []*flight) {
+		for _, s := range bridge(coalesce(missing), freeGap) {
+			started = append(started, c.launchLocked(&flight{span: s, wide: true, forLater: true}))
+		}
+		return started
+	}))
+}
+
+// An allowance counts bytes, and forgets them after a minute in which it has given none.
+type allowance struct {
+	mu    sync.Mutex
+	taken int64
+	last  time.Time
+}
+
+func (a *allowance) take(bytes, most int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.last) > time.Minute {
+		a.taken = 0
+	}
+	if a.taken+bytes > most {
+		return false
+	}
+	a.taken, a.last = a.taken+bytes, time.Now()
+	return true
 }
 
 // bridge joins those of one pack's spans, which are in order, that are at most gap apart, up to pack.Size.

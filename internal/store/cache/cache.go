@@ -90,7 +90,9 @@ type Cache struct {
 	damage     damage
 	distance   distance
 	runs       runs
-	otherCopy  atomic.Pointer[OtherCopy]
+	// fetchedAhead is for PrefetchWide.
+	fetchedAhead allowance
+	otherCopy    atomic.Pointer[OtherCopy]
 
 	storeSlots, prefetchSlots, wideSlots, decodeSlots chan struct{}
 
@@ -128,7 +130,7 @@ func New(cfg Config) (*Cache, error) {
 		mirror:        newMirror(cfg.Dir, cmp.Or(cfg.MaxBytes, defaultMaxBytes)),
 		flights:       flights{byPack: map[pack.ID][]*flight{}, maxHeld: memoryBytes / 2},
 		decodeSlots:   make(chan struct{}, runtime.GOMAXPROCS(0)),
-		wideSlots:     make(chan struct{}, wideReads),
+		wideSlots:     make(chan struct{}, max(reads, defaultMaxStoreReads)/wideShare),
 		storeSlots:    make(chan struct{}, reads),
 		prefetchSlots: make(chan struct{}, max(reads*3/4, 1)),
 	}

@@ -5,11 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 // span is the bytes [from, to) of a pack.
@@ -36,11 +38,15 @@ type flight struct {
 	// doubted is the chunk that it fetches, if that was missing or had a bad hash. It then asks no peer, and if need be
 	// every endpoint of the store.
 	doubted *pack.Ref
+	// forLater says that nobody will read it soon, so it is not worth a place in the page cache.
+	forLater bool
 	// wide says that it has many bytes to save requests, so it asks no peer: that would make one for each block.
 	wide    bool
 	promote func()          // says that somebody is waiting for it
 	urgent  <-chan struct{} // closed by promote
-	done    chan struct{}   // closed once the fields below are set
+	// askedAt is when it left the cache's own queues. It is nil until then, and once it has ended.
+	askedAt atomic.Pointer[time.Time]
+	done    chan struct{} // closed once the fields below are set
 
 	data      []byte // short if the pack is
 	fromPeers bool
@@ -123,6 +129,20 @@ func (fs *flights) drop(goes func(pack.ID) bool) {
 	}
 }
 
+// Overdue reports whether a read of one of the packs has been under way for that long.
+func (c *Cache) Overdue(ids []pack.ID, after time.Duration) bool {
+	c.flights.mu.Lock()
+	defer c.flights.mu.Unlock()
+	for _, id := range ids {
+		for _, f := range c.flights.byPack[id] {
+			if at := f.askedAt.Load(); at != nil && time.Since(*at) >= after {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // start returns a flight that covers need, starting one for want if there is none.
 func (c *Cache) start(need, want span, doubted *pack.Ref) *flight {
 	c.flights.mu.Lock()
@@ -163,6 +183,8 @@ func (c *Cache) fly(f *flight) {
 		defer func() { <-c.prefetchSlots }()
 	case <-f.urgent:
 	}
+	f.askedAt.Store(new(time.Now()))
+	defer f.askedAt.Store(nil)
 	prepared := c.mirror.prepare(f.pack)
 	if f.doubted != nil {
 		f.data, f.err = c.readStoreOrKept(blob.WithCheck(context.Background(), func(record []byte) bool {
@@ -175,7 +197,11 @@ func (c *Cache) fly(f *flight) {
 		f.data, f.err = c.readStoreOrKept(context.Background(), f)
 	}
 	prepared(f.err == nil)
-	if f.err != nil || c.mirror.write(f.pack, f.from, f.data) {
+	write := writeCached
+	if f.forLater {
+		write = pagecache.WritePast
+	}
+	if f.err != nil || c.mirror.writeWith(write, f.pack, f.from, f.data) {
 		c.flights.remove(f)
 	} else {
 		c.flights.hold(f)

@@ -40,7 +40,9 @@ type kept struct {
 	mu sync.Mutex
 	// answeredAt is when the last probe that the store answered was sent.
 	answeredAt time.Time
-	keepers    map[pack.ID]keeper
+	// askedAt is when Unanswered last had it probed.
+	askedAt time.Time
+	keepers map[pack.ID]keeper
 }
 
 type keeper struct {
@@ -118,6 +120,20 @@ func (c *Cache) storeAnswersOthers(since time.Time) bool {
 		return nil, nil
 	})
 	return answered()
+}
+
+// Unanswered returns for how long the store has answered this cache nothing, be it a read or a probe. It never waits.
+// It is for a caller that has seen a read stay silent, and has the store probed if that is the only way to tell.
+func (c *Cache) Unanswered() time.Duration {
+	k := &c.kept
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	silence := min(c.storeReads.sinceAnswer(), time.Since(k.answeredAt))
+	if silence > keptLife && time.Since(k.askedAt) > keptLife {
+		k.askedAt = time.Now()
+		go c.storeAnswersOthers(k.askedAt)
+	}
+	return silence
 }
 
 func (k *kept) keeperOf(id pack.ID) string {

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -27,6 +29,8 @@ const (
 	touchEvery = time.Second
 	diskPage   = 4 << 10
 	bulkWrite  = 512 << 10
+	// mostUnwritten is how far fetching ahead may run in front of the disk.
+	mostUnwritten = 256 << 20
 )
 
 // mirror keeps a sparse copy of each pack, with fetched bytes at their own offsets. It needs no index, locks or
@@ -36,6 +40,8 @@ type mirror struct {
 	dir      string
 	maxBytes int64
 	sweeper  pagecache.Sweeper
+	// unwritten counts the bytes that are being fetched ahead, until writeOut has returned.
+	unwritten *semaphore.Weighted
 
 	mu        sync.Mutex
 	written   int64 // since the last trim began
@@ -47,7 +53,7 @@ type mirror struct {
 
 func newMirror(dir string, maxBytes int64) *mirror {
 	// Counting it as full has the first write measure what earlier processes left.
-	return &mirror{dir: dir, maxBytes: maxBytes, written: maxBytes}
+	return &mirror{dir: dir, maxBytes: maxBytes, written: maxBytes, unwritten: semaphore.NewWeighted(mostUnwritten)}
 }
 
 func (m *mirror) path(id pack.ID) string { return filepath.Join(m.dir, id.FileName()) }
@@ -138,6 +144,19 @@ func (m *mirror) prepare(id pack.ID) (done func(arrived bool)) {
 
 // write reports whether it kept data.
 func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
+	return m.writeWith(writeCached, id, off, data)
+}
+
+func writeCached(f *os.File, data []byte, off int64) error {
+	_, err := f.WriteAt(data, off)
+	if len(data) >= bulkWrite {
+		// Only what is written out can be dropped, and a host may fetch gigabytes in seconds.
+		_ = unix.SyncFileRange(int(f.Fd()), off, int64(len(data)), unix.SYNC_FILE_RANGE_WRITE)
+	}
+	return err
+}
+
+func (m *mirror) writeWith(write func(*os.File, []byte, int64) error, id pack.ID, off int64, data []byte) bool {
 	if !m.hasRoom() {
 		return false
 	}
@@ -146,11 +165,7 @@ func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
 		f, err = os.OpenFile(m.path(id), os.O_WRONLY|os.O_CREATE, 0o600)
 	}
 	if err == nil {
-		if _, err = f.WriteAt(data, off); len(data) >= bulkWrite {
-			// Only what is written out can be dropped, and a host may fetch gigabytes in seconds.
-			_ = unix.SyncFileRange(int(f.Fd()), off, int64(len(data)), unix.SYNC_FILE_RANGE_WRITE)
-		}
-		err = errors.Join(err, f.Close())
+		err = errors.Join(write(f, data, off), f.Close())
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -164,6 +179,22 @@ func (m *mirror) write(id pack.ID, off int64, data []byte) bool {
 		go m.trimWhileDue()
 	}
 	return err == nil
+}
+
+// writeOut waits until the disk has the packs of some chunks, and frees their pages. The store can be many times faster
+// than the disk, and what has not been written takes memory that the kernel cannot reclaim.
+func (m *mirror) writeOut(ctx context.Context, refs []pack.Ref) {
+	packs := map[pack.ID]bool{}
+	for _, ref := range refs {
+		packs[ref.Pack] = true
+	}
+	for id := range packs {
+		if f, err := pagecache.Open(m.path(id)); err == nil {
+			pagecache.FlushUntil(int(f.Fd()), ctx.Done())
+			pagecache.Drop(f)
+			f.Close()
+		}
+	}
 }
 
 // hasRoom stops writes early, since removing packs from a busy disk can be slower than adding them.

@@ -14,6 +14,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
 )
@@ -68,6 +69,7 @@ func (p *peers) init(memoryBytes int64) {
 // SetPeers names the hosts that serve Handler, this one included, by base URL ("https://host:port"). Hosts that
 // disagree about the list only read a little more. Shared packs are read through peers, and others only as kept.go says.
 func (c *Cache) SetPeers(urls []string, client *http.Client) {
+	blob.Share(c.store, len(urls))
 	list := make([]peer, len(urls))
 	for i, url := range urls {
 		list[i] = peer{url, hash64([]byte(url))}

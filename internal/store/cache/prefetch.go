@@ -47,6 +47,21 @@ func (c *Cache) PrefetchWhole(ids []pack.ID) {
 	}
 }
 
+// LoadWhole is PrefetchWhole, and returns when all that is on its way of those packs has arrived, or something has failed.
+func (c *Cache) LoadWhole(ctx context.Context, ids []pack.ID) error {
+	if len(ids) == 0 || !c.mirror.hasRoom() {
+		return nil
+	}
+	c.PrefetchWhole(ids)
+	var flights []*flight
+	c.flights.mu.Lock()
+	for _, id := range ids {
+		flights = append(flights, c.flights.byPack[id]...)
+	}
+	c.flights.mu.Unlock()
+	return waitAll(ctx, flights)
+}
+
 func waitAll(ctx context.Context, flights []*flight) error {
 	for i, f := range flights {
 		if err := f.wait(ctx); err != nil {

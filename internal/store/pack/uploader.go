@@ -37,7 +37,9 @@ type Uploader struct {
 	keep   func(ID, []byte)
 	kind   uint32 // bits of ID.Seq
 	grows  bool
-	quick  atomic.Bool // the last put was
+	// renames is nil unless late packs are passed over (late.go).
+	renames *blob.Renames
+	quick   atomic.Bool // the last put was
 	// Packs hold many callers' chunks, so puts run under the uploader's own context.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -56,11 +58,16 @@ type Uploader struct {
 	// latest is the last pack to have been stored, at latestAt.
 	latest   ID
 	latestAt time.Time
+	// late has the packs that were passed over, and racing those whose puts go on, oldest first.
+	late      map[ID]bool
+	lateBytes int64
+	racing    []latePack
+	changed   chan struct{}
 }
 
 // NewUploader returns an uploader for an upload that is open in the ledger. keep, if not nil, is lent each pack.
 func NewUploader(store blob.Store, upload UploadID, keep func(ID, []byte)) *Uploader {
-	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1), unstored: map[ID][]byte{}, stored: map[ID]bool{}}
+	u := &Uploader{store: store, upload: upload, keep: keep, turn: make(chan struct{}, 1), unstored: map[ID][]byte{}, stored: map[ID]bool{}, late: map[ID]bool{}}
 	u.ctx, u.fail = context.WithCancelCause(context.Background())
 	return u
 }
@@ -165,27 +172,31 @@ func (u *Uploader) sealLocked(ctx context.Context) error {
 	return nil
 }
 
-// put starts to store a pack. It closes the channel when that has ended, however it did.
+// put starts to store a pack. It closes the channel when that has ended, however it did, or is passed over.
 func (u *Uploader) put(id ID, data []byte) chan struct{} {
-	done := make(chan struct{})
+	done, ctx, fail := make(chan struct{}), u.ctx, u.fail // a late put may outlast a Retry
+	giveWay := sync.OnceFunc(func() { close(done) })
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.unstored[id] = data
 	go func() {
-		defer close(done)
+		defer u.noteChange()
+		defer giveWay()
 		var kept sync.WaitGroup
 		defer kept.Wait()
 		if u.keep != nil && (!u.grows || len(data) <= Size) {
 			kept.Go(func() { u.keep(id, data) })
 		}
 		began := time.Now()
-		if err := u.store.Put(u.ctx, id.String(), data); err != nil {
-			u.fail(fmt.Errorf("upload %s: %w", id, err))
+		if err := u.send(ctx, id, data, giveWay); err != nil {
+			if !u.IsLate(id) {
+				fail(fmt.Errorf("upload %s: %w", id, err))
+			}
 			return
 		}
 		u.quick.Store(time.Since(began) <= quickPut*time.Duration(max(len(data), Size))/Size)
-		if err := u.checkLatest(); err != nil {
-			u.fail(err)
+		if err := u.checkLatest(ctx); err != nil {
+			fail(err)
 			return
 		}
 		u.mu.Lock()
@@ -201,14 +212,14 @@ func (u *Uploader) put(id ID, data []byte) chan struct{} {
 }
 
 // checkLatest fails if the store has been silent, and has come back without the pack that it took last.
-func (u *Uploader) checkLatest() error {
+func (u *Uploader) checkLatest(ctx context.Context) error {
 	u.mu.Lock()
 	id, at := u.latest, u.latestAt
 	u.mu.Unlock()
 	if at.IsZero() || time.Since(at) < shortestRestore {
 		return nil
 	}
-	return u.lookFor(u.ctx, id)
+	return u.lookFor(ctx, id)
 }
 
 // ErrLost means that the store no longer has a pack that it had taken. The upload is then of no use.

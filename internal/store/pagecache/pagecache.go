@@ -5,7 +5,6 @@
 package pagecache
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -27,32 +26,6 @@ func Open(path string) (*os.File, error) {
 			return nil, &os.PathError{Op: "open", Path: path, Err: err}
 		}
 	}
-}
-
-// A disk serves requests in the order of their arrival, and is no faster for having many. So a process keeps only a
-// few large ones in flight: a program that misses one page after another would wait behind them all, each time.
-const (
-	smallRead           = 192 << 10
-	readStep, writeStep = 512 << 10, 1 << 20
-)
-
-var reading, writing = make(chan struct{}, 4), make(chan struct{}, 3)
-
-// Writing waits for a turn to make one large write, which lasts until done is called.
-func Writing(ctx context.Context) (done func(), err error) {
-	if !queue.take(writing, ctx.Done()) {
-		return nil, ctx.Err()
-	}
-	return func() { <-writing }, nil
-}
-
-// Reading waits for a turn to read n bytes, which lasts until done is called. A small read need not wait.
-func Reading(n int) (done func()) {
-	if n <= smallRead {
-		return func() {}
-	}
-	queue.take(reading, nil)
-	return func() { <-reading }
 }
 
 // Drop starts writing out a file's changed pages, and frees the others unless they are mapped.
@@ -96,9 +69,11 @@ func flush(fd int, from, n int64, stop <-chan struct{}) {
 	case n > 1 && int64(pages.Dirty)*int64(os.Getpagesize()) > writeStep:
 		flush(fd, from, n/2, stop)
 		flush(fd, from+n/2, n-n/2, stop)
-	case queue.take(writing, stop):
-		_ = unix.SyncFileRange(fd, from*writeStep, n*writeStep, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-		<-writing
+	default:
+		if done := writing.take(stop); done != nil {
+			_ = unix.SyncFileRange(fd, from*writeStep, n*writeStep, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+			done()
+		}
 	}
 }
 

@@ -69,9 +69,9 @@ func inSteps(p []byte, off int64, read func([]byte, int64) (int, error)) (n int,
 			step = step[:readStep]
 		}
 		var got int
-		queue.take(reading, nil)
+		done := reading.take(nil)
 		got, err = read(step, off+int64(n))
-		<-reading
+		done()
 		n += got
 	}
 	return n, err

@@ -302,6 +302,12 @@ func IsMostlyHoles(size, dataBytes int64) bool {
 	return holes >= leastHoles && holes > dataBytes
 }
 
+// LeastCloned is the size from which a clone of a file costs less than a copy.
+const LeastCloned = 8 << 20
+
+// IsWorthCloning reports whether it pays to clone a file. Its holes would take room in the clone.
+func IsWorthCloning(size, dataBytes int64) bool { return dataBytes >= max(LeastCloned, size/8*7) }
+
 // NextData returns the first offset from off on that is not in a hole, or the blob's size if there is none.
 func (b Blob) NextData(ctx context.Context, r Reader, off int64) (int64, error) {
 	next := b.size

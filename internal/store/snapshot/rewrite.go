@@ -53,6 +53,8 @@ type Rewriter struct {
 	Hurry bool
 	// MostUploads, if set, bounds how many earlier uploads a result reaches. See merge.go.
 	MostUploads int
+	// Avoid, if set, names packs of the sink that no later result should reach. What was copied there is copied again.
+	Avoid func(pack.ID) bool
 
 	reader Reader
 	sink   pack.Sink
@@ -206,6 +208,7 @@ func (j *rewrite) settled(l *link) *link {
 	c := j.copies[l.Hash]
 	usable := c != nil && !c.reaches(func(id pack.ID) bool { return !j.own[id] && !j.allowed[id] })
 	j.mu.RUnlock()
+	usable = usable && (j.Avoid == nil || !c.reaches(j.Avoid))
 	if usable {
 		j.found[l.Hash] = c
 	} else if j.Reuse != nil && !l.Hash.IsNode() {

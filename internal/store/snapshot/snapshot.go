@@ -161,6 +161,19 @@ func OpenFiles(ctx context.Context, r Reader, root Root) (Tree, error) {
 	return n.manifest.files, nil
 }
 
+// ProcessPacks returns the packs that hold a snapshot's memory, its state and the top of its files. It reads only the manifest.
+func ProcessPacks(ctx context.Context, r Reader, root Root) ([]pack.ID, error) {
+	n, err := loadKind(ctx, r, root.link(), kindManifest)
+	if err != nil {
+		return nil, err
+	}
+	links := []link{n.manifest.state.root, {Ref: n.manifest.files.root.Ref}}
+	for _, b := range n.manifest.memory {
+		links = append(links, b.root)
+	}
+	return reach(links), nil
+}
+
 // largeState is far more state than ordinary programs have.
 const largeState = 4 << 20
 

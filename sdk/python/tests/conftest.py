@@ -19,6 +19,9 @@ from forkyard import AsyncClient, Client
 BINARY = Path(__file__).parents[3] / "bin" / "forkyard"
 GOROUTINES = Path(__file__).parents[3] / "scripts" / "goroutines.sh"
 
+# Tests of faults were written for the short lease, and would only wait longer with the default.
+os.environ["FORKYARD_HOST_LEASE"] = "5s"
+
 
 def pytest_exception_interact(report):
     """A test that fails or is cut off shows the goroutines of every cluster that this process has started."""

@@ -30,7 +30,8 @@ const (
 )
 
 const (
-	failoverLimit = 20 * time.Second
+	// A failover may take shortFailover with shortLease, and as much longer as the lease is.
+	shortLease, shortFailover = 5 * time.Second, 20 * time.Second
 	// overlapLimit is for hosts' clocks, which time the heartbeats.
 	overlapLimit = 500 * time.Millisecond
 	// abandonLimit is for undoing a fork that was given up, which may have to wait out an outage.
@@ -63,18 +64,23 @@ type Report struct {
 
 type checker struct {
 	Report
-	ops       []record.Op
-	kinds     map[record.Kind][]record.Op
-	histories map[string][]record.Op // by sandbox
-	snapshots map[string]record.Op   // those acknowledged
-	removals  map[string][]record.Op // by sandbox or snapshot
-	lineage   lineage
+	failoverLimit time.Duration
+	ops           []record.Op
+	kinds         map[record.Kind][]record.Op
+	histories     map[string][]record.Op // by sandbox
+	snapshots     map[string]record.Op   // those acknowledged
+	removals      map[string][]record.Op // by sandbox or snapshot
+	lineage       lineage
 }
 
-// Check judges a whole record.
-func Check(ops []record.Op) *Report {
+// Check judges a whole record, of hosts with the short lease.
+func Check(ops []record.Op) *Report { return WithLease(ops, shortLease) }
+
+// WithLease is Check for hosts with that lease.
+func WithLease(ops []record.Op, lease time.Duration) *Report {
 	c := &checker{
-		Report: Report{Counts: map[string]int{}}, ops: ops, lineage: lineage{links: map[chain]link{}},
+		failoverLimit: shortFailover + lease - shortLease,
+		Report:        Report{Counts: map[string]int{}}, ops: ops, lineage: lineage{links: map[chain]link{}},
 		kinds: map[record.Kind][]record.Op{}, histories: map[string][]record.Op{},
 		snapshots: map[string]record.Op{}, removals: map[string][]record.Op{},
 	}
@@ -205,8 +211,8 @@ func (c *checker) outcome(op record.Op) {
 		c.violate(NoLeak, "a deleted snapshot was used", op)
 	case op.Limit > 0 && op.Bytes > op.Limit:
 		c.violate(Explicit, "more was admitted than there is room for", op)
-	case op.Kind == record.Failover && op.End.Sub(op.Start) > failoverLimit:
-		c.violate(Progress, "failover took more than "+failoverLimit.String(), op)
+	case op.Kind == record.Failover && op.End.Sub(op.Start) > c.failoverLimit:
+		c.violate(Progress, "failover took more than "+c.failoverLimit.String(), op)
 	}
 }
 
@@ -257,7 +263,7 @@ func (c *checker) losses(fork record.Op, history []record.Op) {
 	c.Losses += len(told)
 	for generation, lost := range told {
 		excuses := func(fault record.Op) bool {
-			return fault.Lossy && fault.Start.Before(lost.End) && fault.End.Add(failoverLimit).After(alive[generation])
+			return fault.Lossy && fault.Start.Before(lost.End) && fault.End.Add(c.failoverLimit).After(alive[generation])
 		}
 		if faults := c.kinds[record.Fault]; len(faults) > 0 && !slices.ContainsFunc(faults, excuses) {
 			c.violate(Progress, "a sandbox was lost though no host had failed", lost)
@@ -277,7 +283,7 @@ func (c *checker) instances() {
 		if op.End.After(before.End) {
 			latest[op.Sandbox] = op
 		}
-		if c.isGone(op.Sandbox, op.End.Add(-failoverLimit)) {
+		if c.isGone(op.Sandbox, op.End.Add(-c.failoverLimit)) {
 			c.violate(NoLeak, "a destroyed sandbox ran on", op)
 		}
 	}

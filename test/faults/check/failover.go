@@ -84,15 +84,15 @@ func (c *checker) failovers() {
 		c.Resumed = append(c.Resumed, resumed.Round(100*time.Millisecond))
 		took := last.answered.End.Sub(fault.Start)
 		c.Failovers = append(c.Failovers, took.Round(100*time.Millisecond))
-		if took > failoverLimit {
-			c.violate(Progress, "failover took more than "+failoverLimit.String(), fault, last.told, last.answered)
+		if took > c.failoverLimit {
+			c.violate(Progress, "failover took more than "+c.failoverLimit.String(), fault, last.told, last.answered)
 		}
 	}
 }
 
 // overdue checks that a host which lost nothing did not keep a step waiting for longer than a failover may take.
 func (c *checker) overdue(fault record.Op) {
-	due := fault.Start.Add(failoverLimit)
+	due := fault.Start.Add(c.failoverLimit)
 	for _, fork := range c.kinds[record.Fork] {
 		for id, host := range fork.Hosts {
 			if !fork.Followed || host != fault.Host || fork.End.After(fault.Start) || fault.End.Before(due) {
@@ -101,7 +101,7 @@ func (c *checker) overdue(fault record.Op) {
 			for _, op := range c.histories[id] {
 				if op.Kind == record.Step && op.Start.Before(fault.Start.Add(promptly)) && op.End.After(due) {
 					c.Failovers = append(c.Failovers, op.End.Sub(fault.Start).Round(100*time.Millisecond))
-					c.violate(Progress, "a failed host was not given up within "+failoverLimit.String(), fault, op)
+					c.violate(Progress, "a failed host was not given up within "+c.failoverLimit.String(), fault, op)
 					return
 				}
 			}

@@ -24,6 +24,7 @@ import (
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/bench"
 	"github.com/forkyard/forkyard/internal/bench/report"
+	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/test/faults/check"
 	"github.com/forkyard/forkyard/test/faults/load"
 	"github.com/forkyard/forkyard/test/faults/record"
@@ -31,16 +32,18 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "faults", SilenceUsage: true}
-	root.AddCommand(recordCommand(), &cobra.Command{
+	checking := &cobra.Command{
 		Use: "check FILE...", Short: "Hold a record, and any list of its faults, against the promises", Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return judge(args) },
-	})
+	}
+	lease := checking.Flags().Duration("lease", ledger.DefaultLease, "the hosts' --host-lease, which sets the limit on a failover")
+	checking.RunE = func(_ *cobra.Command, args []string) error { return judge(args, *lease) }
+	root.AddCommand(recordCommand(), checking)
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
 }
 
-func judge(paths []string) error {
+func judge(paths []string, lease time.Duration) error {
 	var ops []record.Op
 	for _, path := range paths {
 		more, err := record.Read(path)
@@ -49,7 +52,7 @@ func judge(paths []string) error {
 		}
 		ops = append(ops, more...)
 	}
-	report := check.Check(ops)
+	report := check.WithLease(ops, lease)
 	fmt.Println(report)
 	if len(report.Violations) > 0 {
 		return errors.New("promises were broken")

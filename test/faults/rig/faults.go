@@ -41,7 +41,7 @@ var (
 	CutOff = Fault{"cut off", true, func(r *Rig, n *Node) func() { return cut(n, r.all(), r.all()) }}
 	deaf   = Fault{"deaf", true, func(r *Rig, n *Node) func() { return cut(n, r.all(), nil) }}
 	mute   = Fault{"mute", true, func(r *Rig, n *Node) func() { return cut(n, nil, r.all()) }}
-	stall  = Fault{"stop", true, func(_ *Rig, n *Node) func() { return stop(n.groups.processes()...) }}
+	Stall  = Fault{"stop", true, func(_ *Rig, n *Node) func() { return stop(n.groups.processes()...) }}
 )
 
 // NoHosts is a fault of gateways.
@@ -201,9 +201,9 @@ func (r *Rig) Schedule(log *record.Writer, seed uint64, rounds int) {
 		}{
 			{24 * time.Second, deck(r.Hosts[:2], hosts[:len(hosts)/2]...)},
 			{24 * time.Second, deck(r.Hosts[2:], hosts[len(hosts)/2:]...)},
-			{16 * time.Second, deck(r.Stores, Crash, Destroy, CutOff, stall)},
-			{12 * time.Second, slices.Concat(deck(r.Etcd, Crash, Destroy, CutOff, deaf, stall),
-				deck(r.Gateways, Crash, CutOff, NoEtcd, stall), deck(r.Janitors, Crash, NoStore, NoEtcd, stall))},
+			{16 * time.Second, deck(r.Stores, Crash, Destroy, CutOff, Stall)},
+			{12 * time.Second, slices.Concat(deck(r.Etcd, Crash, Destroy, CutOff, deaf, Stall),
+				deck(r.Gateways, Crash, CutOff, NoEtcd, Stall), deck(r.Janitors, Crash, NoStore, NoEtcd, Stall))},
 		} {
 			rng := rand.New(rand.NewPCG(rng.Uint64(), 0))
 			wg.Go(func() {

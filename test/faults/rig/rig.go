@@ -14,6 +14,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/ledger"
 )
 
 const (
@@ -81,6 +82,7 @@ func Start(repo, binary, logs string) *Rig {
 	must(os.Symlink(logs, filepath.Join(r.Dir, "log")))
 	must(os.Setenv("OSD_MEMORY_MIB", "896"))
 	must(os.Setenv("INSECURE", "1")) // the rig's network is in a namespace of its own
+	r.SetLease(ledger.ShortTerm)
 	run("sh", "-ec", "ip link set lo up; ip link add rig type bridge; ip link set rig up; ip address add dev rig "+ClientAddress+"/24")
 	r.Etcd, r.Stores = r.nodes("etcd", 3, 10), r.nodes("store", 4, 20)
 	r.Gateways, r.Janitors, r.Hosts = r.nodes("gateway", 2, 30), r.nodes("janitor", 2, 40), r.nodes("host", 4, 50)
@@ -110,6 +112,9 @@ func Start(repo, binary, logs string) *Rig {
 	r.await(r.Stores[0])
 	return r
 }
+
+// SetLease is for the hosts that start from now on. It is the short one at first, for which the promise of a failover in 20 s is made.
+func (*Rig) SetLease(lease time.Duration) { must(os.Setenv("FORKYARD_HOST_LEASE", lease.String())) }
 
 func (r *Rig) nodes(role string, count, first int) (nodes []*Node) {
 	const script = `ip netns add $1; ip link add $1 type veth peer name eth0 netns $1; ip link set $1 master rig up

@@ -79,27 +79,6 @@ func (r *Restorer) extents(n uint32) []snapshot.Range {
 	return list
 }
 
-// copyBlob passes the extents of a blob to write, a piece at a time.
-func (r *Restorer) copyBlob(n uint32, extents []snapshot.Range, write func(p []byte, offset int64) error) error {
-	var buf []byte
-	for _, e := range extents {
-		if size := min(e.Length, copyBuffer); int64(len(buf)) < size {
-			buf = make([]byte, size)
-		}
-		for at, end := e.Offset, e.Offset+e.Length; at < end; at += int64(len(buf)) {
-			p := buf[:min(end-at, int64(len(buf)))]
-			if _, err := r.blobs[n-1].ReadAt(r.ctx, r.reader, p, at); err != nil {
-				return err
-			}
-			if err := write(p, at); err != nil {
-				return err
-			}
-			snapshot.NoteProgress(r.ctx)
-		}
-	}
-	return nil
-}
-
 // loadBytes returns the whole of a blob that held a socket's queue.
 func (r *Restorer) loadBytes(n uint32) ([]byte, error) {
 	if n == 0 {

@@ -3,7 +3,6 @@ package fds
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"path"
 	"strconv"
 	"strings"
@@ -147,19 +146,23 @@ func (r *Restorer) openGhosts() {
 	for i, ghost := range r.state.Ghosts {
 		r.in(1)
 		slot := r.makeGhost(ghost)
-		r.fillGhost(slot, ghost)
-		r.reopenGhost(slot, ghost, users[i])
-		seal := func() { r.call(unix.SYS_FCNTL, slot, unix.F_ADD_SEALS, ghost.Seals) }
-		switch {
-		case ghost.Seals&(unix.F_SEAL_WRITE|unix.F_SEAL_FUTURE_WRITE) == unix.F_SEAL_FUTURE_WRITE:
-			// There may be writable mappings from before it was sealed.
-			r.last = append(r.last, func() { r.in(1); seal() })
-			continue
-		case ghost.Seals != 0:
-			seal()
-		}
-		r.release(slot) // an executable must have no writer
+		r.fillLater(slot, ghost, func() { r.finishGhost(slot, ghost, users[i]) })
 	}
+	r.fillAll()
+}
+
+func (r *Restorer) finishGhost(slot int, ghost *Ghost, users []ID) {
+	r.reopenGhost(slot, ghost, users)
+	seal := func() { r.call(unix.SYS_FCNTL, slot, unix.F_ADD_SEALS, ghost.Seals) }
+	switch {
+	case ghost.Seals&(unix.F_SEAL_WRITE|unix.F_SEAL_FUTURE_WRITE) == unix.F_SEAL_FUTURE_WRITE:
+		// There may be writable mappings from before it was sealed.
+		r.last = append(r.last, func() { r.in(1); seal() })
+		return
+	case ghost.Seals != 0:
+		seal()
+	}
+	r.release(slot) // an executable must have no writer
 }
 
 // makeGhost returns a slot with the file in it.
@@ -207,34 +210,6 @@ func (g *Ghost) isDirectory() bool { return g.Attributes.GetMode()&unix.S_IFMT =
 func (r *Restorer) dropACLs(slot int) {
 	r.call(unix.SYS_FREMOVEXATTR, slot, aclPrefix+"access").MayFail()
 	r.call(unix.SYS_FREMOVEXATTR, slot, aclPrefix+"default").MayFail()
-}
-
-func (r *Restorer) fillGhost(slot int, ghost *Ghost) {
-	if ghost.isDirectory() || ghost.Target != nil {
-		return
-	}
-	r.dropACLs(slot)
-	defer r.setAttributes(slot, ghost.Attributes)
-	r.call(unix.SYS_FTRUNCATE, slot, ghost.Size)
-	extents := r.extents(ghost.Blob)
-	if len(extents) == 0 {
-		return
-	}
-	if ghost.inMemory() {
-		// Pages are charged to whoever allocates them, and that must be the sandbox.
-		for _, e := range extents {
-			r.call(unix.SYS_FALLOCATE, slot, 0, e.Offset, e.Length)
-		}
-	}
-	r.borrow(slot, func(fd int) error {
-		return r.copyBlob(ghost.Blob, extents, func(p []byte, offset int64) error {
-			n, err := unix.Pwrite(fd, p, offset)
-			if err == nil && n < len(p) {
-				return io.ErrShortWrite
-			}
-			return err
-		})
-	})
 }
 
 // reopenGhost makes the descriptions. The first that can be is the one that made the file: a memfd can be

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
+	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 // System V shared memory, semaphores and message queues. They belong to the IPC namespace and not to a process, so
@@ -214,9 +215,11 @@ func (r *Restorer) fillSegment(segment *Segment) {
 		if uint64(r.blobs[segment.Blob-1].Size()) > segment.Size {
 			return fmt.Errorf("%w: a segment is smaller than its contents", ErrInvalid)
 		}
-		return r.copyBlob(segment.Blob, extents, func(p []byte, offset int64) error {
+		copier := snapshot.NewCopier(r.ctx, r.reader)
+		copier.Add(r.blobs[segment.Blob-1], extents, func(p []byte, offset int64) error {
 			return tracee.WriteMemory(r.initPID, attached.Result()+uint64(offset), p)
 		})
+		return copier.Wait()
 	})
 	r.call(unix.SYS_SHMDT, attached.Result())
 }

@@ -112,7 +112,7 @@ func (c *Capture) describeMapped(pid int, m *tracee.Mapping, flags uint32) (mapp
 // later. Larger ones are mostly libraries and archives, which forks must share.
 const cheapCopy = 1 << 20
 
-// copyUpWritten marks the files that are open both for reading and for writing, and the sparse ones that are open for writing.
+// copyUpWritten marks the files that are open both for reading and for writing, and the sparse or large ones that are open for writing.
 func (c *Capture) copyUpWritten() error {
 	written, linked := map[string]bool{}, map[inode]bool{}
 	for _, file := range c.state.Files {
@@ -120,7 +120,7 @@ func (c *Capture) copyUpWritten() error {
 			if st, err := c.statInside(name); err == nil && st.Nlink > 1 {
 				linked[inode{st.Dev, st.Ino}] = true
 			} else if err == nil && !written[name] {
-				file.GetPath().Sparse = st.Nlink == 1 && snapshot.IsMostlyHoles(st.Size, st.Blocks*512)
+				file.GetPath().Sparse = st.Nlink == 1 && (snapshot.IsMostlyHoles(st.Size, st.Blocks*512) || snapshot.IsWorthCloning(st.Size, st.Blocks*512))
 			}
 			written[name] = true
 		}

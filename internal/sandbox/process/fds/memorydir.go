@@ -124,8 +124,7 @@ func (r *Restorer) fillMemoryDir() {
 		switch kind := file.Contents.GetAttributes().GetMode() & unix.S_IFMT; kind {
 		case unix.S_IFREG:
 			slot := r.hold(r.call(unix.SYS_OPEN, first, unix.O_CREAT|unix.O_EXCL|unix.O_RDWR, 0o600))
-			r.fillGhost(slot, file.Contents)
-			r.release(slot)
+			r.fillLater(slot, file.Contents, func() { r.release(slot) })
 		case unix.S_IFDIR:
 			r.call(unix.SYS_MKDIR, first, 0o700)
 		case unix.S_IFLNK:
@@ -134,6 +133,7 @@ func (r *Restorer) fillMemoryDir() {
 			r.call(unix.SYS_MKNOD, first, kind, 0)
 		}
 	}
+	r.fillAll()
 	for _, file := range r.state.MemoryFiles {
 		for _, name := range file.Names[1:] {
 			r.call(unix.SYS_LINK, pathOf(file.Names[0]), pathOf(name))

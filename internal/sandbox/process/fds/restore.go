@@ -49,6 +49,7 @@ type Restorer struct {
 	routes map[route]bool // of the TCP connections made so far
 	slaves []int          // by terminal
 	last   []func()       // for Finish
+	fills  []fill         // for fillAll
 
 	attached         attachment // the latest
 	originals        map[originalKey]*Original
@@ -110,7 +111,7 @@ func (r *Restorer) growTable() {
 
 // slots is about how many restore uses.
 func (s *State) slots() int {
-	n := len(s.Files) + 2*len(s.Terminals) + len(s.Ghosts) + headroom
+	n := len(s.Files) + 2*len(s.Terminals) + len(s.Ghosts) + min(len(s.MemoryFiles), filledAtOnce) + headroom
 	for _, file := range s.Files {
 		if u := file.GetUnix(); u != nil && (u.Peer == 0 || u.Bound) {
 			n += 2

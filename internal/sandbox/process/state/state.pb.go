@@ -1242,8 +1242,8 @@ type Area struct {
 	Patched []uint64 `protobuf:"varint,12,rep,packed,name=patched,proto3" json:"patched,omitempty"`
 	// From level 3: pages of shared memory that were in the page tables.
 	Touched []uint64 `protobuf:"varint,240,rep,packed,name=touched,proto3" json:"touched,omitempty"`
-	// From level 4: pages that no other process of the sandbox shared. It is left out where only one process is large.
-	Distinct      []uint64 `protobuf:"varint,13,rep,packed,name=distinct,proto3" json:"distinct,omitempty"`
+	// From level 4. It is left out where only one process is large.
+	Versions      []*Version `protobuf:"bytes,14,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1369,9 +1369,63 @@ func (x *Area) GetTouched() []uint64 {
 	return nil
 }
 
-func (x *Area) GetDistinct() []uint64 {
+func (x *Area) GetVersions() []*Version {
 	if x != nil {
-		return x.Distinct
+		return x.Versions
+	}
+	return nil
+}
+
+// Processes whose pages at one address have different versions did not share them. A page that is in no Version has the id zero.
+type Version struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A set, as in Area.
+	Pages         []uint64 `protobuf:"varint,2,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_process_state_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_process_state_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Version) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Version) GetPages() []uint64 {
+	if x != nil {
+		return x.Pages
 	}
 	return nil
 }
@@ -1525,7 +1579,7 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"changed_ns\x18\x03 \x01(\x03R\tchangedNs\x124\n" +
-	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\xe3\x02\n" +
+	"\bfindings\x18\x04 \x01(\v2\x18.forkyard.stubs.FindingsR\bfindings\"\x84\x03\n" +
 	"\x04Area\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1e\n" +
@@ -1542,8 +1596,11 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	" \x03(\x04R\tinherited\x12\x18\n" +
 	"\achanged\x18\v \x03(\x04R\achanged\x12\x18\n" +
 	"\apatched\x18\f \x03(\x04R\apatched\x12\x19\n" +
-	"\atouched\x18\xf0\x01 \x03(\x04R\atouched\x12\x1a\n" +
-	"\bdistinct\x18\r \x03(\x04R\bdistinctB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
+	"\atouched\x18\xf0\x01 \x03(\x04R\atouched\x125\n" +
+	"\bversions\x18\x0e \x03(\v2\x19.forkyard.process.VersionR\bversionsJ\x04\b\r\x10\x0e\"/\n" +
+	"\aVersion\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05pages\x18\x02 \x03(\x04R\x05pagesB=Z;github.com/forkyard/forkyard/internal/sandbox/process/stateb\x06proto3"
 
 var (
 	file_internal_sandbox_process_state_state_proto_rawDescOnce sync.Once
@@ -1557,7 +1614,7 @@ func file_internal_sandbox_process_state_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_process_state_state_proto_rawDescData
 }
 
-var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_sandbox_process_state_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_sandbox_process_state_state_proto_goTypes = []any{
 	(*State)(nil),          // 0: forkyard.process.State
 	(*VDSO)(nil),           // 1: forkyard.process.VDSO
@@ -1571,40 +1628,42 @@ var file_internal_sandbox_process_state_state_proto_goTypes = []any{
 	(*Memory)(nil),         // 9: forkyard.process.Memory
 	(*SearchedFile)(nil),   // 10: forkyard.process.SearchedFile
 	(*Area)(nil),           // 11: forkyard.process.Area
-	nil,                    // 12: forkyard.process.VDSO.FunctionsEntry
-	nil,                    // 13: forkyard.process.Process.SettingsEntry
-	nil,                    // 14: forkyard.process.Process.ExitWordsEntry
-	nil,                    // 15: forkyard.process.Thread.SettingsEntry
-	nil,                    // 16: forkyard.process.Vectors.ComponentsEntry
-	(*fds.State)(nil),      // 17: forkyard.fds.State
-	(*stubs.Page)(nil),     // 18: forkyard.stubs.Page
-	(*stubs.Findings)(nil), // 19: forkyard.stubs.Findings
+	(*Version)(nil),        // 12: forkyard.process.Version
+	nil,                    // 13: forkyard.process.VDSO.FunctionsEntry
+	nil,                    // 14: forkyard.process.Process.SettingsEntry
+	nil,                    // 15: forkyard.process.Process.ExitWordsEntry
+	nil,                    // 16: forkyard.process.Thread.SettingsEntry
+	nil,                    // 17: forkyard.process.Vectors.ComponentsEntry
+	(*fds.State)(nil),      // 18: forkyard.fds.State
+	(*stubs.Page)(nil),     // 19: forkyard.stubs.Page
+	(*stubs.Findings)(nil), // 20: forkyard.stubs.Findings
 }
 var file_internal_sandbox_process_state_state_proto_depIdxs = []int32{
 	2,  // 0: forkyard.process.State.processes:type_name -> forkyard.process.Process
-	17, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
+	18, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
 	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
 	10, // 3: forkyard.process.State.searched:type_name -> forkyard.process.SearchedFile
-	12, // 4: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
+	13, // 4: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
 	3,  // 5: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
 	9,  // 6: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
-	13, // 7: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
+	14, // 7: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
 	7,  // 8: forkyard.process.Process.actions:type_name -> forkyard.process.Action
 	8,  // 9: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
-	14, // 10: forkyard.process.Process.exit_words:type_name -> forkyard.process.Process.ExitWordsEntry
+	15, // 10: forkyard.process.Process.exit_words:type_name -> forkyard.process.Process.ExitWordsEntry
 	5,  // 11: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
 	6,  // 12: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	15, // 13: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	16, // 13: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
 	4,  // 14: forkyard.process.Thread.debugged:type_name -> forkyard.process.Debugged
-	16, // 15: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	17, // 15: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
 	11, // 16: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	18, // 17: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
-	19, // 18: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 17: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
+	20, // 18: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
+	12, // 19: forkyard.process.Area.versions:type_name -> forkyard.process.Version
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_state_state_proto_init() }
@@ -1619,7 +1678,7 @@ func file_internal_sandbox_process_state_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_process_state_state_proto_rawDesc), len(file_internal_sandbox_process_state_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

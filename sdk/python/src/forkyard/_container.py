@@ -31,6 +31,7 @@ from . import _wire
 from ._grading import clean_up, whole
 from ._retries import Call, GraderRetries
 from ._transport import Delays
+from ._trial_recovery import TrialRecovery
 from .client import AsyncClient
 from .command import AsyncCommand
 from .errors import (
@@ -155,7 +156,7 @@ class Trial:
         self._was_paused_before_fork = False
         #: How many calls have begun, and how many of those are open.
         self.calls, self.open_calls = 0, 0
-        self._retries = GraderRetries()
+        self._retries, self._recovery = GraderRetries(), TrialRecovery()
         #: Where its commands start, once it has.
         self.workdir = ""
         #: When all its files had been made, in nanoseconds.
@@ -342,6 +343,7 @@ class Trial:
         self.open_calls += 1
         try:
             try:
+                await self._recovery.catch_up(self)
                 if self._was_cancelled:
                     await self._check_timeout()
                 yield self.box
@@ -481,6 +483,8 @@ class Trial:
         )
         if grading and repeatable:
             call = self._retries.around(self, call)
+        if repeatable:
+            call = self._recovery.around(self, call, grading)
         return await self.as_docker(call, max_output, grading=grading)
 
     async def review_before_fork(self) -> SandboxInfo:
@@ -499,6 +503,11 @@ class Trial:
             raise Unavailable(f"a grader was interrupted, and there is no fork for a retry: {error}") from error
         await clean_up(self.yard._transport, old.destroy())
         self._first_epoch = (await self.box.info()).epoch
+
+    def go_on_in(self, heir: AsyncSandbox, seconds: float) -> None:
+        """Replaces `box` with what a recovery has given, which took that long."""
+        self.box, self._first_epoch = heir, 1
+        self._delays.seconds += seconds
 
     def count_grading_delay(self) -> None:
         """Says that a time limit of the framework has been running while the trial was graded."""

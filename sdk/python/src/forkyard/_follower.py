@@ -8,6 +8,7 @@ import contextlib
 import time
 from typing import TYPE_CHECKING, Literal
 
+from ._history import EXEC, Ending, checksums
 from ._transport import Stream
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
@@ -36,6 +37,8 @@ class Follower:
         self._request = dict(request, target=self._target)
         if "snapshot" in request:
             self._request["snapshotLabels"] = command._sandbox._client._run_labels
+        self._call = command._sandbox._history.begin(EXEC, self._target, request) if method == "Exec" else None
+        self._had_ended = command._exit is not None
         self._attempts, self._repeated = self._transport.attempts(), False
         self._events: Stream | None = None
         # Output that is gone when it first gets through is then no fault of the command's.
@@ -53,12 +56,23 @@ class Follower:
 
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
         self._hang_up()
+        self._remember(error)
         on_purpose = error is not None and not isinstance(error, ForkyardError)
         if on_purpose and self._transport._gateways and "background" not in self._request and not self._has_enough():
             with contextlib.suppress(RuntimeError):  # its loop has gone
                 task = self._command._leaving = asyncio.get_running_loop().create_task(self._leave())
                 self._transport._undoing.add(task)
                 task.add_done_callback(self._transport._undoing.discard)
+
+    def _remember(self, error: BaseException | None) -> None:
+        command = self._command
+        if self._call:
+            self._call.end(error)
+        exit = error._exit if isinstance(error, ForkyardError) else command._exit
+        if exit is not None and not self._had_ended:
+            outputs = None if any(command._skipped.values()) else checksums(*command._output.values())
+            code, is_trusted = int(exit.get("code", 0)), not isinstance(error, Interrupted)
+            command._sandbox._history.note_ending(Ending(command.id, command._generation, code, outputs, is_trusted))
 
     async def _leave(self) -> None:
         """Without this the host takes the caller for cut off, which is a fault, and keeps its turn in a shell."""
@@ -78,6 +92,10 @@ class Follower:
 
     async def advance(self, to_output: bool) -> Output | None:
         """Returns the next new output if asked to, and None at the end."""
+        with self._command._sandbox._open_call():
+            return await self._advance(to_output)
+
+    async def _advance(self, to_output: bool) -> Output | None:
         while True:
             if not self._events:
                 if to_output and (missed := self._missed()):
@@ -152,6 +170,8 @@ class Follower:
         # From here on a retry must find this very state, or it would run the command again.
         self._target["generation"] = command._generation = command._sandbox._observe(started)
         self._request["begun"] = True
+        if self._call:
+            command._sandbox._history.note_answer(self._call, started)
         if self._transport.delays and command.pid is None:
             self._transport.delays.waited_since(command._made + int(started.get("stalled", {}).get("ownUs", 0)) / 1e6)
         if command.pid is None:

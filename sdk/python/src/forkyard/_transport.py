@@ -27,6 +27,7 @@ import aiohttp
 from . import _wire
 from ._gateway import BROKEN, Gateway, Response
 from ._mux import NO_TICKET, TICKET
+from ._silence import Silences
 from ._wire import Message
 from .errors import ForkyardError, Incompatible, Invalid, Refused, Unauthenticated, Unavailable
 
@@ -55,6 +56,7 @@ _POOLS = {
     "Guest/Input": "input",
     "Guest/Signal": "signal",
     "Yard/Pause": "stop",
+    "Yard/Hold": "stop",
     "Yard/Destroy": "stop",
 }
 #: No request of these waits for another's connection.
@@ -212,9 +214,10 @@ class Transport:
         self._websockets: weakref.WeakSet[aiohttp.ClientWebSocketResponse] = weakref.WeakSet()
         self._pid = os.getpid()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._undoing: set[asyncio.Task[None]] = set()
+        self._undoing: set[asyncio.Task[Any]] = set()
         #: Work in the background, which `close` cancels.
         self.jobs: set[asyncio.Task[None]] = set()
+        self._silences: Silences | None = None
         #: If this is set, a call that is open asks once a second whether its gateway and its host still answer.
         self.delays: Delays | None = None
 
@@ -238,6 +241,11 @@ class Transport:
 
     def attempts(self) -> Attempts:
         return Attempts(self.settings.patience, self.delays)
+
+    def silences(self) -> Silences:
+        self._disown_after_fork()
+        self._silences = self._silences or Silences(self)
+        return self._silences
 
     def _credentials(self) -> tuple[Settings, str]:
         """Returns what another transport to the same cluster is made of."""
@@ -355,7 +363,7 @@ class Transport:
         if self._pid != os.getpid() or (last and last.is_closed()):
             _inherited.append((self._sessions, self._gateways, self._undoing, self.jobs))
             self._sessions, self._gateways, self._undoing, self.jobs, self._pid = {}, {}, set(), set(), os.getpid()
-            self._websockets = weakref.WeakSet()
+            self._websockets, self._silences = weakref.WeakSet(), None
 
     def _gateway(self, url: str) -> Gateway:
         self._disown_after_fork()

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from . import _copy, _wire
+from ._history import Surplus
 from ._keys import derived_key, key_or_new
 from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
@@ -67,6 +68,7 @@ class AsyncClient(Uncopied):
     def _use(self, transport: Transport) -> None:
         self._transport = transport
         self._run_labels: dict[str, str] = {}
+        self._surplus = Surplus()
         # One handle for each sandbox, so that a resume reaches everyone who holds it.
         self._sandboxes: weakref.WeakValueDictionary[str, AsyncSandbox] = weakref.WeakValueDictionary()
 
@@ -196,6 +198,16 @@ class AsyncClient(Uncopied):
         if deadline is not None and not 0 < deadline < math.inf:
             raise Invalid("a pause's deadline must be a number of seconds over zero")
         return await self._batch("Pause", ids, labels, on_progress, {"hold": hold}, deadline)
+
+    async def hold(
+        self, ids: Iterable[str] | None = None, *, labels: Strings | None = None, on_progress: OnProgress | None = None
+    ) -> list[Outcome]:
+        """Begins `pause(hold=True)`, and returns once the hosts have taken that on, which waits for no save.
+
+        They finish it even if this process ends, unless `resume` calls it off. Until its turn a sandbox runs on, and is
+        not saved. To follow the saves, call `pause` for the same sandboxes.
+        """
+        return await self._batch("Hold", ids, labels, on_progress)
 
     async def resume(
         self,
@@ -441,6 +453,8 @@ class AsyncClient(Uncopied):
                             failures.pop(id, None)
                             if method == "Resume" and (handle := self._sandboxes.get(id)):
                                 (handle._offer if labels else handle._accept)(outcome)
+                            if method == "Destroy":
+                                self._transport.silences().forget(id)
                             if method == "Pause" and (handle := self._sandboxes.get(id)):
                                 handle._paused_in = done[id].generation
                         total = max(total, int(page.get("total", 0)))

@@ -46,6 +46,13 @@ class SandboxLost(ForkyardError):
     """The sandbox's live state is gone. Every call says so until `resume`, which returns it to `saved`."""
 
 
+class Diverged(SandboxLost):
+    """A replay has not given what the lost calls gave, or could not be made. Do not go on with that rollout.
+
+    A plain `recover()` then returns the new sandbox, as the replay has left it.
+    """
+
+
 class NotFound(ForkyardError):
     """There is no such sandbox, snapshot, image, command or file."""
 

@@ -5,15 +5,17 @@ from __future__ import annotations
 import base64
 import os
 import time
-from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterable, Iterator, Mapping, Sequence
 from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _copy, _grading, _input, _wire
 from ._bounds import encode_bound
+from ._history import CHANGES, History
 from ._input import Input
 from ._keys import key_or_new
+from ._recovery import QUEUE, OpenCall, Recovery
 from ._transport import new_key, warn_if_untried
 from ._wire import Message, decode, duration, paths, present
 from .command import AsyncCommand, OnText
@@ -30,6 +32,7 @@ from .types import (
     Image,
     Log,
     LossBound,
+    LostCall,
     Result,
     SandboxInfo,
     SnapshotInfo,
@@ -83,8 +86,11 @@ class AsyncSandbox(Uncopied):
         self.generation = 0
         #: Where this client last forked or resumed it.
         self.host = ""
+        #: In one that `recover` has returned, the old sandbox's calls that its last acknowledged state lacked.
+        self.lost_calls: list[LostCall] = []
         self._client = client
         self._transport = client._transport
+        self._history, self._recovery = History(client._surplus), Recovery()
         # The generation whose loss a call has raised, and a later one that waits for that.
         self._lost = 0
         self._offered = 0
@@ -108,7 +114,14 @@ class AsyncSandbox(Uncopied):
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self.destroy()
+        await self._client.destroy(ids=await self._with_heirs())
+
+    async def _with_heirs(self) -> list[str]:
+        heir = await self._recovery.settled()
+        return [self.id, *(await heir._with_heirs() if heir else ())]
+
+    def _open_call(self) -> OpenCall:
+        return OpenCall(self._recovery)
 
     async def exec(
         self,
@@ -216,11 +229,14 @@ class AsyncSandbox(Uncopied):
 
     async def commands(self) -> list[CommandInfo]:
         """Lists the commands that are still running."""
+        return [decode(CommandInfo, command) for command in (await self._list_commands()).get("commands", ())]
+
+    async def _list_commands(self) -> Message:
         target = self._target()
-        with self._noting_loss(target):
+        with self._noting_loss(target), self._open_call():
             answer = await self._transport.call("Guest/ListCommands", target)
         self._observe(answer)
-        return [decode(CommandInfo, command) for command in answer.get("commands", ())]
+        return answer
 
     async def log(self) -> Log:
         """Returns its latest commands and how they ended, its ancestors' included. This does not resume it.
@@ -231,6 +247,7 @@ class AsyncSandbox(Uncopied):
 
     async def forward(self, port: int, *, local_port: int = 0) -> AsyncForward:
         """Makes a TCP port on the sandbox's loopback reachable on this machine's, until the result is closed."""
+        self._recovery.has_forwarded = True
         return await AsyncForward._listen(self, port, local_port)
 
     async def upload(self, source: str | os.PathLike[str], destination: str) -> None:
@@ -274,7 +291,7 @@ class AsyncSandbox(Uncopied):
                 with self._noting_loss(target):
                     async with aclosing(self._transport.stream("Guest/ReadFile", request)) as pieces:
                         while True:
-                            with self._counting_delay("Guest/ReadFile"):
+                            with self._counting_delay("Guest/ReadFile"), self._open_call():
                                 if (piece := await anext(pieces, None)) is None:
                                     return
                             target["generation"] = self._observe(piece) or target["generation"]
@@ -320,7 +337,8 @@ class AsyncSandbox(Uncopied):
 
     async def info(self) -> SandboxInfo:
         """Reads the sandbox's record and what it now uses. This does not resume it."""
-        return decode(SandboxInfo, await self._transport.call("Yard/GetSandbox", {"id": self.id}))
+        with self._open_call():
+            return decode(SandboxInfo, await self._transport.call("Yard/GetSandbox", {"id": self.id}))
 
     async def update(
         self, *, ttl: float | None = None, network: Egress | None = None, labels: Mapping[str, str | None] | None = None
@@ -341,7 +359,10 @@ class AsyncSandbox(Uncopied):
         A call with the same `key` returns the same snapshot.
         """
         labels = {**self._client._run_labels, **(labels or {})}
+        began = self._history.mark()
         answer = await self._call("Yard/TakeSnapshot", _SAVE_SECONDS, key, labels=labels or None, ttl=duration(ttl))
+        if key is None:  # a key may have found an earlier one
+            self._history.forget_before(began)
         warn_if_untried(self.id, answer)
         return AsyncSnapshot(self._client, answer["id"], "" if key is None else answer["digest"])
 
@@ -363,7 +384,8 @@ class AsyncSandbox(Uncopied):
         With `hold` only `resume` ends the pause. Calls that would resume it wait for that, however long.
         If it is not saved within `deadline` seconds, that is `Unavailable`.
         """
-        await self._client.pause(ids=[self.id], hold=hold, deadline=deadline)
+        with self._open_call():
+            await self._client.pause(ids=[self.id], hold=hold, deadline=deadline)
 
     # `or_files_only` is off by default: BatchRequest.or_files_only in api/yard.proto says why.
     async def resume(
@@ -381,19 +403,46 @@ class AsyncSandbox(Uncopied):
         processes, which `or_files_only` accepts if they cannot be restored. With `salvaged`, a lost one gets its
         files as they were when its host crashed, and no processes. `services` says where those of its own now are.
         """
-        await self._client.resume(
-            ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged, services=services
-        )
+        with self._open_call():
+            await self._client.resume(
+                ids=[self.id], host=host, queue=queue, or_files_only=or_files_only, salvaged=salvaged, services=services
+            )
+
+    async def wait_until_silent(self, timeout: float | None = None) -> bool:
+        """Returns True once the sandbox's host has been silent for about two seconds. It may still come back.
+
+        That ends no call. It returns False after `timeout` seconds, or once this client has destroyed or recovered it.
+        """
+        return not self._recovery.heir and await self._transport.silences().wait(self.id, timeout)
+
+    async def recover(self, *, replay: bool = False, queue: float = QUEUE) -> AsyncSandbox:
+        """Returns a new sandbox with this one's last acknowledged state, and destroys this one, live or lost.
+
+        The new one has another id, so it waits for no lease, unless this one has a network, a service or a forwarded
+        port. Its `lost_calls` are those of this handle that the state lacks. This handle's open calls then raise
+        SandboxLost, and another `recover` returns the same sandbox. Leaving `async with` destroys that too.
+        The keys of commands that had ended before the save stay behind, so a repeat in the new sandbox runs again.
+
+        Args:
+            replay: Make the lost calls again, and raise Diverged if an exit code or an output differs. The last ones
+                that got no answer are left for you to repeat. It is Invalid for a sandbox that has had a network,
+                a service or a forwarded port.
+            queue: Seconds to wait for room before raising Refused.
+        """
+        return await self._recovery.run(self, replay, queue)
 
     async def park(self) -> None:
         """Moves its memory to its host's disk until the next call. That is not a save."""
-        await self._client._batch("Park", [self.id], None, None)
+        with self._open_call():
+            await self._client._batch("Park", [self.id], None, None)
 
     async def destroy(self) -> None:
         """Removes the sandbox, and succeeds if it is gone. Its snapshots stay."""
-        await self._client.destroy(ids=[self.id])
+        # Nobody else knows the sandbox that a failed or cancelled recovery has made.
+        await self._client.destroy(ids=[self.id] if self._recovery.is_handed_over else await self._with_heirs())
 
     def _target(self, key: str | None = None) -> Message:
+        self._history.note_call()
         return {"sandbox": self.id, "generation": self.generation, "key": key_or_new(key), "host": self.host}
 
     async def _call(
@@ -401,8 +450,18 @@ class AsyncSandbox(Uncopied):
     ) -> Message:
         """A call that carries on earlier ones gives their `generation`, as a resume may have moved the handle's."""
         target = self._target(key) | {"generation": generation or self.generation}
-        with self._noting_loss(target), self._counting_delay(method):
-            answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
+        self._recovery.has_changed_network |= fields.get("network") is not None
+        call = self._history.begin(method, target, fields) if method in CHANGES else None
+        try:
+            with self._noting_loss(target), self._counting_delay(method), self._open_call():
+                answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
+        except BaseException as error:
+            if call:
+                call.end(error)
+            raise
+        if call:
+            self._history.note_answer(call, answer)
+            call.end(None)
         self._observe(answer)
         return answer
 
@@ -462,6 +521,10 @@ def _unpickle_sandbox(client: AsyncClient, id: str, generation: int, host: str, 
     return handle
 
 
+async def _with_heirs(boxes: Iterable[AsyncSandbox]) -> list[str]:
+    return [id for box in boxes for id in await box._with_heirs()]
+
+
 class AsyncGroup(list[AsyncSandbox]):
     """The children of one fork: a list. Leaving `async with` destroys them all."""
 
@@ -470,7 +533,7 @@ class AsyncGroup(list[AsyncSandbox]):
 
     async def __aexit__(self, *_: object) -> None:
         if self:
-            await self[0]._client.destroy(ids=[child.id for child in self])
+            await self[0]._client.destroy(ids=await _with_heirs(self))
 
 
 class AsyncSnapshot(Uncopied):

@@ -19,9 +19,9 @@ from .command import AsyncCommand
 from .ports import AsyncForward
 from .prefetch import AsyncPrefetch
 from .run import AsyncRun
-from .sandbox import AsyncSandbox, AsyncSnapshot, Strings, Uncopied
+from .sandbox import AsyncSandbox, AsyncSnapshot, Strings, Uncopied, _with_heirs
 from .shell import AsyncShell
-from .types import Change, Output
+from .types import Change, LostCall, Output
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -160,7 +160,7 @@ class Group(list["Sandbox"]):
 
     def __exit__(self, *_: object) -> None:
         if self:
-            self[0]._client.destroy(ids=[child.id for child in self])
+            self[0]._client.destroy(ids=_run(_with_heirs(child._inner for child in self)))
 
 
 class Snapshot(_Twin[AsyncSnapshot]):
@@ -197,7 +197,7 @@ class Sandbox(_Twin[AsyncSandbox]):
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.destroy()
+        _run(self._inner.__aexit__())
 
     @property
     def generation(self) -> int:
@@ -206,6 +206,10 @@ class Sandbox(_Twin[AsyncSandbox]):
     @property
     def host(self) -> str:
         return self._inner.host
+
+    @property
+    def lost_calls(self) -> list[LostCall]:
+        return self._inner.lost_calls
 
     def command(self, id: str) -> Command:
         """Returns a handle on a command that was started before, with no call."""
@@ -240,6 +244,8 @@ class Sandbox(_Twin[AsyncSandbox]):
     update = _blocking(AsyncSandbox.update)
     pause = _blocking(AsyncSandbox.pause)
     resume = _blocking(AsyncSandbox.resume)
+    wait_until_silent = _blocking(AsyncSandbox.wait_until_silent)
+    recover = _wrapping(AsyncSandbox.recover, lambda self, heir: Sandbox(self._client, heir))
     park = _blocking(AsyncSandbox.park)
     destroy = _blocking(AsyncSandbox.destroy)
 
@@ -283,6 +289,7 @@ class Client(_Twin[AsyncClient]):
     create = _wrapping(AsyncClient.create, lambda self, sandbox: Sandbox(self, sandbox))
     close = _blocking(AsyncClient.close)
     pause = _blocking(AsyncClient.pause)
+    hold = _blocking(AsyncClient.hold)
     resume = _blocking(AsyncClient.resume)
     destroy = _blocking(AsyncClient.destroy)
     sandboxes = _blocking(AsyncClient.sandboxes)

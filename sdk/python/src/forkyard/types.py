@@ -134,6 +134,16 @@ class Image:
 
 
 @dataclass(frozen=True)
+class LostCall:
+    """A call that changed a sandbox, or may have, and that its last acknowledged state lacks."""
+
+    #: Such as "Exec make test" or "WriteFile /src/main.c".
+    description: str
+    #: False if it was still open, was cancelled or met a fault.
+    answered: bool
+
+
+@dataclass(frozen=True)
 class Outcome:
     """Where a call on many sandboxes left one of them."""
 

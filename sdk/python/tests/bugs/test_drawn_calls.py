@@ -119,16 +119,27 @@ class Play:
             await self.random.choice([box.handle, AsyncSandbox(self.yard, box.handle.id)]).update(labels=labels)
             box.labels = labels
 
-    async def pause(self):
-        which, boxes = self.some()
+    async def pause(self, chosen=None):
+        which, boxes = chosen or self.some()
         with pytest.raises(SandboxLost) if any(box.state == "lost" for box in boxes) else contextlib.nullcontext():
             await self.yard.pause(**which)
         for box in boxes:
             if box.state == "live":
                 box.state, box.saved = "paused", box.text
 
-    async def resume(self):
+    async def hold(self):
+        """A resume may call it off before or after its saves. Then a pause makes it known what is saved."""
         which, boxes = self.some()
+        with pytest.raises(SandboxLost) if any(box.state == "lost" for box in boxes) else contextlib.nullcontext():
+            await self.yard.hold(**which)
+        if self.random.random() < 0.5:
+            await self.resume((which, boxes))
+            await self.compare()
+        await self.pause((which, boxes))
+        await self.resume((which, boxes))
+
+    async def resume(self, chosen=None):
+        which, boxes = chosen or self.some()
         await self.yard.resume(**which, queue=60)
         for box in boxes:
             if box.state == "lost":
@@ -189,13 +200,24 @@ WEIGHTS = {
 @pytest.mark.parametrize("seed", [int(os.environ.get("FORKYARD_SEED", "1"))])
 @pytest.mark.timeout(900)
 async def test_drawn_calls_do_as_the_model_does(seed):
+    await draw(seed, WEIGHTS, STEPS)
+
+
+@pytest.mark.known
+@pytest.mark.parametrize("seed", [int(os.environ.get("FORKYARD_SEED", "1"))])
+@pytest.mark.timeout(900)
+async def test_drawn_calls_with_holds_do_as_the_model_does(seed):
+    await draw(seed, WEIGHTS | {"hold": 15}, STEPS // 3)
+
+
+async def draw(seed, weights, steps):
     with contextlib.closing(Cluster()) as cluster:
         onlooker = cluster.start()
         async with AsyncClient() as yard:
             play = Play(cluster, onlooker, yard, seed)
             bounds = Bounds(play, seed)
-            for step in range(STEPS):
-                name = play.random.choices(list(WEIGHTS), list(WEIGHTS.values()))[0] if play.boxes else "create"
+            for step in range(steps):
+                name = play.random.choices(list(weights), list(weights.values()))[0] if play.boxes else "create"
                 print(step, name)
                 with contextlib.nullcontext() if name == "repeat" else play.recording():
                     await getattr(play, name)()

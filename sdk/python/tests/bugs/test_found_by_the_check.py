@@ -43,6 +43,8 @@ def test_damaged_scratch_fails_no_snapshot_of_memory_that_is_in_the_store(cluste
         box.park()
     box.exec("true")
     box.snapshot()
+    packs = cluster.dir / "hosts/host0/scratch"
+    until(lambda: sum(path.stat().st_size for path in packs.iterdir()) >= 32 << 20, "staged packs to reach the disk")
     damage_scratch(cluster)
     box.exec("true")
     expect("with its scratch damaged", outcome(box.snapshot), "done")

@@ -193,7 +193,6 @@ def test_e2b_does_not_call_a_hold_a_short_timeout(yard):
     expect("with a timeout of 2 s", error_of(2), "another")
 
 
-@pytest.mark.bug("DSK-12", "after a fork: False")
 def test_a_file_keeps_its_mtime_after_thousands_of_other_changes(yard):
     program = """os.system("mkdir /many; cd /many; seq 5000 | xargs touch"); os.utime("/data", (1, 1))
 midway()
@@ -250,8 +249,11 @@ def test_a_file_call_and_a_command_agree_behind_a_link_into_dev(yard):
         expect("cat of a link to /dev/null", repr(box.exec("cat /null").stdout), repr(box.read("/null").decode()))
 
 
-@pytest.mark.bug("UC-7", "beside a sparse file: held up", sometimes=True)
-def test_a_fork_that_reads_does_not_wait_for_the_first_writes_of_its_siblings(yard):
+STILL_HELD_UP = pytest.mark.bug("UC-7", "beside a sparse file: held up", sometimes=True)
+
+
+@pytest.mark.parametrize("first", ["", pytest.param("chmod 600 /db; ", marks=STILL_HELD_UP)], ids=["plain", "chmod"])
+def test_a_fork_that_reads_does_not_wait_for_the_first_writes_of_its_siblings(yard, first):
     program = """
 fd, longest = os.open("/db", os.O_RDONLY), 0
 open("/ready", "w").close()
@@ -260,12 +262,12 @@ while not os.path.exists("/go"):
     time.sleep(0.01)
 print("held up" if longest > 0.3 else "at once")"""
 
-    def seek(size):
+    def seek(size, first=""):
         with yard.create("base") as parent:
             parent.exec(f"head -c 400M /dev/urandom >/db; truncate -s {size} /db")
             reader, *writers = parent.snapshot().fork(5)
         command = begin(reader, program)
-        for write in [background(writer.exec, ": 1<>/db") for writer in writers]:
+        for write in [background(writer.exec, first + ": 1<>/db") for writer in writers]:
             write.result()
         got = finish(reader, command)
         for box in reader, *writers:
@@ -273,7 +275,7 @@ print("held up" if longest > 0.3 else "at once")"""
         return got
 
     control(seek("400M"), "at once")
-    expect("beside a sparse file", seek("4G"), "at once", "excused")
+    expect("beside a sparse file", seek("4G", first), "at once", "excused")
 
 
 def test_a_sandbox_cannot_hold_up_a_strangers_first_write(yard):

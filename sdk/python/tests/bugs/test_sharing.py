@@ -73,7 +73,6 @@ def test_only_a_wait_for_the_cores_that_it_is_owed_stops_a_deadline(cluster):
     assert grader.info().usage.cpu_us - used < 7e6
 
 
-@pytest.mark.bug("BQ-1", "in a fork: .exit 124", sometimes=True)
 def test_first_writes_use_up_no_timer_of_a_grader(yard):
     script = "timeout 2 bash -c 'for file in /many/*; do echo >>$file; done'"
     with yard.create("base") as box:

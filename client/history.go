@@ -1,0 +1,375 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// A handle remembers its calls since its sandbox's last save, for Recover. Hosts number the calls that change a sandbox, and save
+// the count. So a save that the handle did not ask for is no obstacle, and a gap shows a call from elsewhere. See journal/recover.md.
+
+// A handle forgets its oldest calls beyond these.
+const mostCalls, mostCallBytes = 4096, 16 << 20
+
+// A change is a request that changes a sandbox.
+type change interface {
+	proto.Message
+	GetTarget() *api.Target
+}
+
+// A resender makes a call again, to another sandbox.
+type resender func(context.Context, *Sandbox, change) error
+
+// A pastCall's fields are guarded by history.mu.
+type pastCall struct {
+	req change
+	// send is nil for an Exec.
+	send       resender
+	key        string
+	bytes      int
+	generation uint64
+	// after is the highest number that the handle knew when it began. number is zero if the host gave none, as for a repeat.
+	after, number uint64
+	// began and ended are by history.clock.
+	began, ended uint64
+	// answered says that its caller has had an answer that stands, and failure what kind of error that was, if it had no effect.
+	answered bool
+	failure  api.Failure_Kind
+	// lost says that it ended as SandboxLost, which no caller can accept.
+	lost   bool
+	cancel context.CancelFunc
+}
+
+func (c *pastCall) String() string {
+	name, what := string(c.req.ProtoReflect().Descriptor().Name()), ""
+	switch req := c.req.(type) {
+	case *api.ExecRequest:
+		what = cmp.Or(req.Script, fmt.Sprint(req.Argv))
+	case *api.MoveRequest:
+		what = req.From
+	case interface{ GetPath() string }:
+		what = req.GetPath()
+	default:
+		what = c.command()
+	}
+	return fmt.Sprintf("%s %.200s", name, what)
+}
+
+// command is the one that it is addressed to, if any.
+func (c *pastCall) command() string {
+	if req, ok := c.req.(interface{ GetCommand() string }); ok {
+		return req.GetCommand()
+	}
+	return ""
+}
+
+// A checksum stands for an output.
+type checksum struct {
+	length uint64
+	crc    uint32
+}
+
+func (c *checksum) add(p []byte) {
+	c.length, c.crc = c.length+uint64(len(p)), crc32.Update(c.crc, crc32.IEEETable, p)
+}
+
+func (c *checksum) Write(p []byte) (int, error) {
+	c.add(p)
+	return len(p), nil
+}
+
+// An ending is how a caller has seen a command end.
+type ending struct {
+	command        string
+	generation, at uint64
+	code           int32
+	stdout, stderr checksum
+	// whole says that both were seen from their start, and trusted that it was not interrupted.
+	whole, trusted bool
+}
+
+type history struct {
+	surplus *surplus
+
+	mu      sync.Mutex
+	calls   []*pastCall
+	endings []ending
+	bytes   int
+	clock   uint64
+	// These are when the last call of any kind began, and when the last recovery was asked for.
+	lastCall, recoveryBegan uint64
+	// The other two are numbers of that generation.
+	generation, latest, forgotten uint64
+	// exposed says that the handle has connected to a port.
+	exposed bool
+	// heir is the id of the sandbox that has replaced this one.
+	heir string
+	// replacing says that there may be one.
+	replacing bool
+}
+
+func (h *history) tick() uint64 {
+	h.clock++
+	return h.clock
+}
+
+func (h *history) enter(generation uint64) {
+	if generation > h.generation {
+		h.generation, h.latest, h.forgotten = generation, 0, 0
+	}
+}
+
+// begin takes req for its own. The context that it returns ends when the sandbox is replaced. A nil history remembers nothing.
+func (h *history) begin(ctx context.Context, req change, target *api.Target, send resender) (context.Context, *pastCall) {
+	if h == nil {
+		return ctx, nil
+	}
+	c := &pastCall{req: req, send: send, key: target.Key, bytes: proto.Size(req), generation: target.Generation}
+	ctx, c.cancel = context.WithCancel(ctx)
+	if h.add(c) > allowance {
+		h.surplus.add(h, c)
+	}
+	return ctx, c
+}
+
+// add returns about how much memory the history then takes.
+func (h *history) add(c *pastCall) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.heir != "" {
+		c.cancel()
+		return 0
+	}
+	h.enter(c.generation)
+	c.after, c.began = h.latest, h.tick()
+	h.calls, h.bytes = append(h.calls, c), h.bytes+c.bytes
+	for h.bytes > mostCallBytes || len(h.calls) > mostCalls {
+		h.forgetOldest()
+	}
+	return h.bytes + len(h.calls)*callOverhead
+}
+
+// forgetThrough gives up the call that began then, and all that came before it.
+func (h *history) forgetThrough(began uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for len(h.calls) > 0 && h.calls[0].began <= began {
+		h.forgetOldest()
+	}
+	h.endings = slices.DeleteFunc(h.endings, func(e ending) bool { return e.at < began })
+}
+
+func (h *history) forgetOldest() {
+	h.forgotten = max(h.forgotten, cmp.Or(h.calls[0].number, h.calls[0].after+1))
+	h.dropOldest()
+}
+
+func (h *history) dropOldest() {
+	h.bytes -= h.calls[0].bytes
+	h.calls[0], h.calls = nil, h.calls[1:]
+}
+
+func (h *history) noteAnswer(c *pastCall, generation, number uint64) {
+	if c == nil || generation == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c.generation, c.number = generation, cmp.Or(c.number, number)
+	h.enter(generation)
+	if generation == h.generation {
+		h.latest = max(h.latest, c.number)
+	}
+}
+
+// isFault reports whether an error leaves a call's outcome unknown, or not to be trusted.
+func isFault(err error) bool {
+	kind := api.KindOf(err)
+	return kind == api.Interrupted || kind == api.SandboxLost || kind == api.Unavailable
+}
+
+// end returns the error that the caller is to have. c and seen may be nil.
+func (h *history) end(c *pastCall, seen *ending, err error) error {
+	if h == nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.heir != "" || h.replacing && api.KindOf(err) == api.NotFound && strings.Contains(err.Error(), "there is no sandbox") { // its host may hear of that first
+		err, seen = api.Errorf(api.SandboxLost, "the sandbox has been recovered as %s, which Recover returns", cmp.Or(h.heir, "another")), nil
+	}
+	if c != nil {
+		c.cancel()
+		c.ended, c.answered = h.tick(), !isFault(err)
+		c.lost = api.KindOf(err) == api.SandboxLost
+		if c.answered && c.number == 0 {
+			c.failure = api.KindOf(err)
+		}
+	}
+	if seen != nil {
+		seen.at, seen.trusted = h.tick(), !isFault(err)
+		h.endings = append(h.endings[max(len(h.endings)+1-mostCalls, 0):], *seen)
+	}
+	return err
+}
+
+// saving is for a save that is about to begin. Call saved once it is acknowledged.
+func (h *history) saving() (saved func()) {
+	if h == nil {
+		return func() {}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	began := h.tick()
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		for len(h.calls) > 0 && h.calls[0].ended != 0 && h.calls[0].ended < began {
+			h.dropOldest()
+		}
+		h.endings = slices.DeleteFunc(h.endings, func(e ending) bool { return e.at < began })
+	}
+}
+
+func (h *history) noteCall() {
+	if h != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.lastCall = h.tick()
+	}
+}
+
+func (h *history) noteExposure() {
+	if h != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.exposed = true
+	}
+}
+
+// replace runs fork, which returns the heir's id, and then ends the open calls.
+func (h *history) replace(fork func(exposed bool) (heir string, err error)) error {
+	h.mu.Lock()
+	exposed := h.exposed
+	h.replacing, h.recoveryBegan = true, h.tick()
+	h.mu.Unlock()
+	heir, err := fork(exposed)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.heir, h.replacing = heir, false
+	if err == nil {
+		for _, c := range h.calls {
+			c.cancel()
+		}
+	}
+	return err
+}
+
+// losses are what a saved state lacks.
+type losses struct {
+	calls []LostCall
+	// replay has the calls to make again, in their order, and endings what to wait for.
+	replay  []pastCall
+	endings []ending
+	// obstacle says why a replay could not give the same state, if it could not.
+	obstacle string
+}
+
+func (l *losses) addUnknown(what string) {
+	l.calls, l.obstacle = append(l.calls, LostCall{what, true}), cmp.Or(l.obstacle, "it has lost "+what)
+}
+
+// left returns the keys of the calls that their callers will repeat, and an obstacle if one of them is in doubt.
+//
+// A caller that has gone on to another change has accepted a call. A read, a call during the recovery, and input that got no
+// answer leave that open, as they may come from another goroutine or from the call itself.
+func (h *history) left(calls []*pastCall, answered func(*pastCall) bool) (left map[string]bool, obstacle string) {
+	var lastAnswered, wentOn uint64
+	for _, c := range calls {
+		if answered(c) {
+			lastAnswered = c.began
+		}
+		if c.began < h.recoveryBegan && (answered(c) || c.command() == "") {
+			wentOn = c.began
+		}
+	}
+	left = map[string]bool{}
+	for _, c := range calls {
+		acceptedBefore := wentOn
+		if c.lost {
+			acceptedBefore = lastAnswered
+		}
+		if answered(c) || c.ended != 0 && c.ended < acceptedBefore {
+			continue
+		}
+		left[c.key] = true
+		if !c.lost && c.ended != 0 && c.ended < h.lastCall {
+			obstacle = "it is not known whether the caller has gone on from this call or repeats it: " + c.String()
+		}
+	}
+	return left, obstacle
+}
+
+// lossesOf compares the history with a state that has the calls of that generation up to the number saved.
+func (h *history) lossesOf(generation, saved uint64) (found losses) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.enter(generation)
+	calls := slices.DeleteFunc(slices.Clone(h.calls), func(c *pastCall) bool { return c.generation != 0 && c.generation != generation })
+	found.endings = slices.DeleteFunc(slices.Clone(h.endings), func(e ending) bool { return e.generation != generation })
+	trusted := map[string]bool{}
+	for _, e := range found.endings {
+		trusted[e.command] = trusted[e.command] || e.trusted
+	}
+	answered := func(c *pastCall) bool { return c.answered || trusted[c.key] }
+	var savedBegan uint64
+	for _, c := range calls {
+		if c.number != 0 && c.number <= saved {
+			savedBegan = c.began
+		}
+	}
+	left, doubt := h.left(calls, answered)
+	found.obstacle = doubt
+	place := func(c *pastCall) uint64 { return cmp.Or(2*c.number, 2*c.after+1) }
+	slices.SortStableFunc(calls, func(a, b *pastCall) int { return cmp.Compare(place(a), place(b)) })
+
+	highest, accounted := saved, saved
+	for _, c := range calls {
+		isLeft := left[c.key] || left[c.command()]
+		switch {
+		case c.number != 0 && c.number <= saved || c.number == 0 && c.ended != 0 && c.ended < savedBegan:
+			if isLeft {
+				found.obstacle = "the saved state has begun a call that got no answer: " + c.String()
+			}
+			continue
+		case c.failure != 0 && c.after < saved:
+			continue
+		case c.failure == 0:
+			highest, accounted = max(highest, c.number), accounted+1
+			// A repeat of a key that its caller chose may be of a command from long before.
+			if c.number == 0 && (c.after < saved || !isLeft && (!answered(c) || c.send == nil && c.req.GetTarget().GetKey() != "")) {
+				found.obstacle = "it is not known whether the saved state lacks this call: " + c.String()
+			}
+		}
+		found.calls = append(found.calls, LostCall{c.String(), answered(c)})
+		if !isLeft {
+			found.replay = append(found.replay, *c)
+		}
+	}
+	found.endings = slices.DeleteFunc(found.endings, func(e ending) bool { return left[e.command] })
+	if h.forgotten > saved {
+		found.addUnknown("earlier calls, which were too many or too large to remember")
+	} else if highest > accounted {
+		found.addUnknown(fmt.Sprint(highest-accounted, " calls or connections that this handle did not make"))
+	}
+	return found
+}

@@ -1,0 +1,47 @@
+package cgroup
+
+import (
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// KeepOpen has CPUTime and MemoryTotal read through two descriptors, until the group is removed or released. Looking a file up
+// takes several times as long as reading it. If the descriptors cannot be had, the files are opened each time.
+func (c *Group) KeepOpen() {
+	files := map[string]string{"cpuacct.usage": "cpuacct", "memory.usage_in_bytes": "memory"}
+	if c.v2 {
+		files = map[string]string{"cpu.stat": "cpu", "memory.current": "memory"}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.released || c.open != nil {
+		return
+	}
+	c.open = map[string]int{}
+	for file, controller := range files {
+		if fd, err := unix.Open(c.dirs[controller]+"/"+file, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+			c.open[file] = fd
+		}
+	}
+}
+
+// closeFiles undoes KeepOpen.
+func (c *Group) closeFiles() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, fd := range c.open {
+		closeAll(fd)
+	}
+	c.open = nil
+}
+
+// readAgain reads a short file from its start, which makes the kernel write it afresh.
+func readAgain(fd int) (text string, whole bool) {
+	var buf [512]byte
+	n, err := unix.Pread(fd, buf[:], 0)
+	if err != nil || n == len(buf) {
+		return "", false
+	}
+	return strings.TrimSpace(string(buf[:n])), true
+}

@@ -1,0 +1,242 @@
+"""What a handle remembers of its calls since its sandbox's last save, and which of them a saved state lacks.
+
+Hosts number the calls that change a sandbox, and save the count. So a save that this handle did not ask for is no
+obstacle, and a gap in the numbers shows a call from elsewhere. See journal/recover.md.
+"""
+
+from __future__ import annotations
+
+import itertools
+import weakref
+import zlib
+from collections import deque
+from dataclasses import dataclass, field
+
+from ._wire import Message
+from .errors import ForkyardError, Interrupted, SandboxLost, Unavailable
+from .types import LostCall
+
+EXEC = "Guest/Exec"
+#: The other calls that change a sandbox.
+CHANGES = frozenset(
+    f"Guest/{name}" for name in ("Input", "Signal", "Resize", "WriteFile", "WriteArchive", "MakeDir", "Remove", "Move")
+)
+#: A handle forgets its oldest calls beyond these.
+_MOST_CALLS, _MOST_BYTES = 4096, 16 << 20
+#: Each handle may remember its allowance. Calls beyond that share the client's surplus.
+_ALLOWANCE, _MOST_SURPLUS, _CALL_OVERHEAD = 64 << 10, 256 << 20, 1 << 10
+_PAYLOADS = ("data", "tar", "stdin", "script")
+#: These leave a call's outcome unknown, or not to be trusted.
+_FAULTS = (Interrupted, SandboxLost, Unavailable)
+
+_ticks = itertools.count(1)
+
+
+@dataclass(slots=True)
+class Call:
+    method: str
+    key: str
+    request: Message
+    generation: int
+    #: The highest number that the handle knew when it began.
+    after: int
+    began: int = field(default_factory=_ticks.__next__)
+    ended: int = 0
+    #: Zero if the host gave none, as for a repeat.
+    number: int = 0
+    #: Whether its caller has had an answer that stands, and the error if that was one.
+    is_answered: bool = False
+    error: type[ForkyardError] | None = None
+    #: Whether it ended as SandboxLost, which no caller can accept.
+    is_lost: bool = False
+
+    @property
+    def size(self) -> int:
+        return sum(len(self.request.get(name, "")) for name in _PAYLOADS)
+
+    def end(self, error: BaseException | None) -> None:
+        self.ended, self.is_lost = next(_ticks), isinstance(error, SandboxLost)
+        self.is_answered = error is None or (isinstance(error, ForkyardError) and not isinstance(error, _FAULTS))
+        if isinstance(error, ForkyardError) and self.is_answered and not self.number:
+            self.error = type(error)
+
+    def __str__(self) -> str:
+        what = next((self.request[name] for name in ("script", "argv", "path", "from") if name in self.request), "")
+        return f"{self.method.removeprefix('Guest/')} {what or self.request.get('command', '')}"[:200]
+
+
+@dataclass(frozen=True, slots=True)
+class Ending:
+    """How a caller has seen a command end."""
+
+    command: str
+    generation: int
+    code: int
+    #: The length and the checksum of each output, or None if that was not seen from its start.
+    outputs: tuple[tuple[int, int], ...] | None
+    is_trusted: bool
+    at: int = field(default_factory=_ticks.__next__)
+
+
+def checksums(*outputs: bytes | bytearray) -> tuple[tuple[int, int], ...]:
+    return tuple((len(output), zlib.crc32(output)) for output in outputs)
+
+
+@dataclass
+class Losses:
+    """What a saved state lacks."""
+
+    calls: list[LostCall] = field(default_factory=list)
+    #: The calls to make again, in their order, and the endings to wait for.
+    replay: list[Call] = field(default_factory=list)
+    endings: list[Ending] = field(default_factory=list)
+    #: Why a replay could not give the same state, if it could not.
+    obstacle: str = ""
+
+    def add_unknown(self, what: str) -> None:
+        self.calls.append(LostCall(what, answered=True))
+        self.obstacle = self.obstacle or f"it has lost {what}"
+
+
+class Surplus:
+    """A client's latest calls that were beyond their allowances. It hears of no save, and keeps no handle alive."""
+
+    def __init__(self) -> None:
+        self._calls: deque[tuple[weakref.ref[History], int, int]] = deque()
+        self._bytes = 0
+
+    def add(self, history: History, call: Call) -> None:
+        self._calls.append((weakref.ref(history), call.began, size := call.size + _CALL_OVERHEAD))
+        self._bytes += size
+        while self._bytes > _MOST_SURPLUS:
+            owner, began, size = self._calls.popleft()
+            self._bytes -= size
+            if (alive := owner()) is not None:
+                alive.give_up_through(began)
+
+
+class History:
+    """One handle's."""
+
+    def __init__(self, surplus: Surplus) -> None:
+        self._surplus = surplus
+        self._calls: deque[Call] = deque()
+        self._endings: deque[Ending] = deque()
+        self._bytes = 0
+        # These numbers are of that generation.
+        self._generation = self._latest = self._forgotten = 0
+        # When the last call of any kind began, and when the last recovery was asked for.
+        self._last_call = self._recovery_began = 0
+
+    def note_call(self) -> None:
+        self._last_call = next(_ticks)
+
+    def note_recovery(self) -> None:
+        self._recovery_began = next(_ticks)
+
+    def begin(self, method: str, target: Message, request: Message) -> Call:
+        self._enter(target["generation"])
+        call = Call(method, target["key"], request, target["generation"], self._latest)
+        self._calls.append(call)
+        self._bytes += call.size
+        while self._bytes > _MOST_BYTES or len(self._calls) > _MOST_CALLS:
+            self.give_up_through(self._calls[0].began)
+        if self._bytes + len(self._calls) * _CALL_OVERHEAD > _ALLOWANCE:
+            self._surplus.add(self, call)
+        return call
+
+    def give_up_through(self, began: int) -> None:
+        """Forgets the call that began then and all before it, though no save may have them."""
+        while self._calls and self._calls[0].began <= began:
+            oldest = self._drop_oldest()
+            self._forgotten = max(self._forgotten, oldest.number or oldest.after + 1)
+        while self._endings and self._endings[0].at < began:
+            self._endings.popleft()
+
+    def note_answer(self, call: Call, answer: Message) -> None:
+        call.generation = int(answer.get("generation", 0))
+        call.number = call.number or int(answer.get("number", 0))
+        self._enter(call.generation)
+        if call.generation == self._generation:
+            self._latest = max(self._latest, call.number)
+
+    def note_ending(self, ending: Ending) -> None:
+        self._endings.append(ending)
+        if len(self._endings) > _MOST_CALLS:
+            self._endings.popleft()
+
+    def mark(self) -> int:
+        """Returns the present moment, for `forget_before`."""
+        return next(_ticks)
+
+    def forget_before(self, mark: int) -> None:
+        """Is for a save that began after that mark."""
+        while self._calls and 0 < self._calls[0].ended < mark:
+            self._drop_oldest()
+        while self._endings and self._endings[0].at < mark:
+            self._endings.popleft()
+
+    def _drop_oldest(self) -> Call:
+        self._bytes -= self._calls[0].size
+        return self._calls.popleft()
+
+    def _enter(self, generation: int) -> None:
+        if generation > self._generation:
+            self._generation, self._latest, self._forgotten = generation, 0, 0
+
+    def _left(self, calls: list[Call], unanswered: set[int]) -> tuple[set[str], str]:
+        """Returns the keys of the calls that their callers will repeat, and an obstacle if one of them is in doubt.
+
+        A caller that has gone on to another change has accepted a call. A read, a call during the recovery, and input
+        that got no answer leave that open, as they may come from another task or from the call itself.
+        """
+        answered = went_on = 0
+        for call in calls:
+            is_answered = id(call) not in unanswered
+            if is_answered:
+                answered = call.began
+            if call.began < self._recovery_began and (is_answered or "command" not in call.request):
+                went_on = call.began
+        left, obstacle = set(), ""
+        for call in calls:
+            if id(call) in unanswered and not 0 < call.ended < (answered if call.is_lost else went_on):
+                left.add(call.key)
+                if not call.is_lost and 0 < call.ended < self._last_call:
+                    obstacle = f"it is not known whether the caller has gone on from this call or repeats it: {call}"
+        return left, obstacle
+
+    def losses(self, generation: int, saved: int) -> Losses:
+        """Compares it with a state that has the calls of that generation up to the number `saved`."""
+        self._enter(generation)
+        found = Losses(endings=[ending for ending in self._endings if ending.generation == generation])
+        calls = [call for call in self._calls if call.generation in (0, generation)]
+        trusted = {ending.command for ending in found.endings if ending.is_trusted}
+        unanswered = {id(call) for call in calls if not call.is_answered and call.key not in trusted}
+        left, found.obstacle = self._left(calls, unanswered)
+        saved_began = max((call.began for call in calls if 0 < call.number <= saved), default=0)
+
+        numbers, unnumbered = set(), 0
+        for call in sorted(calls, key=lambda call: (call.number or call.after + 0.5, call.began)):
+            is_left = call.key in left or call.request.get("command") in left
+            if 0 < call.number <= saved or (not call.number and 0 < call.ended < saved_began):
+                if is_left:
+                    found.obstacle = f"the saved state has begun a call that got no answer: {call}"
+                continue
+            if call.error and call.after < saved:
+                continue
+            found.calls.append(LostCall(str(call), answered=id(call) not in unanswered))
+            if call.number:
+                numbers.add(call.number)
+            elif not call.error:
+                unnumbered += 1
+                # A repeat of a key that its caller chose may be of a command from long before.
+                if call.after < saved or (not is_left and (id(call) in unanswered or "checkKey" in call.request)):
+                    found.obstacle = f"it is not known whether the saved state lacks this call: {call}"
+            if not is_left:
+                found.replay.append(call)
+        found.endings = [ending for ending in found.endings if ending.command not in left]
+        if self._forgotten > saved:
+            found.add_unknown("earlier calls, which were too many or too large to remember")
+        elif (missing := max(numbers, default=saved) - saved - len(numbers) - unnumbered) > 0:
+            found.add_unknown(f"{missing} calls or connections that this handle did not make")
+        return found

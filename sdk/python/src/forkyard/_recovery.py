@@ -1,0 +1,226 @@
+"""`AsyncSandbox.recover`: a new sandbox in place of an old one, and the replay of what its saved state lacks."""
+
+from __future__ import annotations
+
+import asyncio
+import sys
+from collections import deque
+from typing import TYPE_CHECKING, Any
+
+from ._history import EXEC, Call, Ending, Losses, checksums
+from ._transport import new_key
+from ._wire import Message, duration, present
+from .command import AsyncCommand
+from .errors import Diverged, ForkyardError, Incompatible, Interrupted, Invalid, NotFound, SandboxLost, Unavailable
+
+if TYPE_CHECKING:
+    from .sandbox import AsyncSandbox
+
+#: How many seconds a recovery waits for room by default.
+QUEUE = 60.0
+#: A replay that meets a fault begins again in another sandbox, up to this many times in all.
+_REPLAYS = 3
+#: These tell of the first run's own delays, or would save in the midst of a replay.
+_NOT_REPLAYED = ("snapshot", "heldUs", "delayedUs")
+
+
+class OpenCall:
+    """A wait for the cluster, which ends as SandboxLost once its sandbox is recovered. It must not span a yield."""
+
+    __slots__ = ("_recovery", "_task", "_is_ended")
+
+    def __init__(self, recovery: Recovery) -> None:
+        self._recovery, self._is_ended = recovery, False
+
+    def __enter__(self) -> None:
+        if self._recovery.heir:
+            raise self._recovery.loss()
+        self._task = asyncio.current_task()
+        self._recovery.open_calls.add(self)
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        self._recovery.open_calls.discard(self)
+        if self._is_ended and isinstance(error, asyncio.CancelledError):
+            if sys.version_info >= (3, 11) and self._task and self._task.uncancel():
+                return  # its caller has cancelled it too
+            raise self._recovery.loss() from None
+        # Its host may hear of a recovery before this client does.
+        if isinstance(error, NotFound) and self._recovery.is_under_way() and "there is no sandbox" in str(error):
+            raise self._recovery.loss() from error
+
+    def end(self) -> None:
+        self._is_ended = bool(self._task and self._task.cancel())
+
+
+class Recovery:
+    """One handle's."""
+
+    def __init__(self) -> None:
+        self.open_calls: set[OpenCall] = set()
+        #: The sandbox that has replaced this one, and whether a caller has been given it.
+        self.heir: AsyncSandbox | None = None
+        self.is_handed_over = False
+        #: Whether the handle has forwarded a port, and whether it has changed the network.
+        self.has_forwarded = self.has_changed_network = False
+        self._key = ""
+        self._digest = ""
+        self._task: asyncio.Task[AsyncSandbox] | None = None
+        self._replays = False
+
+    def loss(self) -> SandboxLost:
+        heir = self.heir.id if self.heir else "another"
+        return SandboxLost(f"the sandbox has been recovered as {heir}, which `recover` returns")
+
+    def is_under_way(self) -> bool:
+        return bool(self._task and not self._task.done())
+
+    async def run(self, old: AsyncSandbox, replay: bool, queue: float = QUEUE, hands_over: bool = True) -> AsyncSandbox:
+        """All callers share one recovery, which goes on if they are cancelled."""
+        if replay and (self.has_forwarded or self.has_changed_network):
+            raise Invalid(f"sandbox {old.id} has had a network or a forwarded port, so its calls must not run twice")
+        if not self._task or (self._task.done() and not self.heir):
+            old._history.note_recovery()
+            self._task, self._replays = asyncio.create_task(self._recover(old, replay, queue)), replay
+            self._task.add_done_callback(lambda task: task.cancelled() or task.exception())
+            old._transport._undoing.add(self._task)
+            self._task.add_done_callback(old._transport._undoing.discard)
+        if replay and not self._replays:
+            raise Invalid(f"sandbox {old.id} has been recovered without a replay")
+        try:
+            heir = await asyncio.shield(self._task)
+        except ForkyardError:
+            if replay or not self.heir:
+                raise
+            heir = self.heir
+        self.is_handed_over |= hands_over
+        return heir
+
+    async def settled(self) -> AsyncSandbox | None:
+        """Returns the heir, once any recovery that is under way has made one."""
+        if self._task and self.is_under_way():
+            await asyncio.wait([self._task])
+        return self.heir
+
+    async def _recover(self, old: AsyncSandbox, replay: bool, queue: float) -> AsyncSandbox:
+        heir = await self._replace(old, replay, queue)
+        digest = self._digest
+        listing = await heir._list_commands()
+        losses = _losses(old, heir, listing)
+        heir.lost_calls = losses.calls
+        for replays_left in reversed(range(_REPLAYS if replay else 0)):
+            if losses.obstacle:
+                raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
+            try:
+                await _Replay(heir, {command["command"] for command in listing.get("commands", ())}).run(losses)
+                break
+            except Diverged:
+                raise
+            except (Interrupted, SandboxLost):
+                if not replays_left:
+                    raise
+                spoilt = heir._recovery
+                heir = self.heir = await spoilt._replace(heir, replay, queue)
+                heir.lost_calls, listing = losses.calls, await heir._list_commands()
+                if spoilt._digest != digest:  # it was saved in the midst of the replay
+                    raise
+        return heir
+
+    async def _replace(self, old: AsyncSandbox, replay: bool, queue: float) -> AsyncSandbox:
+        replaces = {"sandbox": old.id, "generation": old.generation, "forwarded": self.has_forwarded}
+        self._key = self._key or new_key()  # a later call finds what one that was given up has made
+        request = present(replaces=replaces | {"toReplay": replay}, key=self._key, queue=duration(queue))
+        try:
+            (child,) = (await old._transport.call("Yard/Fork", request, slow=queue))["sandboxes"]
+        except Invalid as error:
+            if "name a snapshot or an image" in str(error):
+                raise Incompatible("the gateway runs an older release, which cannot recover a sandbox") from error
+            raise
+        heir = self.heir = old._client.sandbox(child["id"])
+        heir._adopt(child)
+        self._digest = child["saved"]["digest"]
+        for call in self.open_calls:
+            call.end()
+        old._transport.silences().forget(old.id)
+        return heir
+
+
+def _losses(old: AsyncSandbox, heir: AsyncSandbox, listing: Message) -> Losses:
+    origin = listing.get("startedFrom", {})
+    losses = old._history.losses(old.generation, int(origin.get("count", 0)) if origin.get("sandbox") == old.id else 0)
+    if origin.get("sandbox") == heir.id:  # it has been paused already
+        losses.obstacle = "it is not known which calls the saved state has"
+    return losses
+
+
+class _Replay:
+    """Begins the calls in the order in which they took effect, each after the endings that its caller had seen."""
+
+    def __init__(self, heir: AsyncSandbox, running: set[str]) -> None:
+        self._heir = heir
+        self._known = running
+        self._following: dict[str, tuple[AsyncCommand, asyncio.Task[Any]]] = {}
+        self._names: dict[str, str] = {}
+
+    async def run(self, losses: Losses) -> None:
+        endings = deque(losses.endings)
+        try:
+            for call in losses.replay:
+                while endings and endings[0].at < call.began:
+                    await self._await(endings.popleft())
+                await self._make(call)
+            for ending in endings:
+                await self._await(ending)
+        finally:
+            tasks = [task for _, task in self._following.values()]
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _make(self, call: Call) -> None:
+        request = {name: value for name, value in call.request.items() if name not in _NOT_REPLAYED}
+        failure: ForkyardError | None = None
+        try:
+            if call.method == EXEC:
+                await self._start(call, request | {"replayed": True})
+            elif call.method != "Guest/Input" or request.get("data") or request.get("close"):
+                await self._heir._call(call.method, 0, call.key, **request)
+        except (Interrupted, SandboxLost, Unavailable):
+            raise
+        except ForkyardError as error:
+            failure = error
+        if (failure and type(failure)) != call.error:
+            was = call.error.__name__ if call.error else "no error"
+            raise Diverged(f"{call} gave {was}, and its replay {failure!r}") from failure
+
+    async def _start(self, call: Call, request: Message) -> None:
+        command = AsyncCommand(self._heir, call.key)
+        self._known.add(call.key)
+        self._names[call.key] = str(call)
+        if "background" in request:
+            await self._heir._start(request, call.key)
+            return
+        command._started = asyncio.Event()
+        task = asyncio.create_task(command._finish("Exec", request, None, None))
+        task.add_done_callback(lambda _, started=command._started: started.set())  # type: ignore[misc]
+        await command._started.wait()
+        if command.pid is None:
+            await task
+        self._following[call.key] = command, task
+
+    async def _await(self, ending: Ending) -> None:
+        if ending.command not in self._known:  # it had ended before the save
+            return
+        command, task = self._following.pop(ending.command, (AsyncCommand(self._heir, ending.command), None))
+        try:
+            await (task or command.wait())
+            exit = command._exit
+        except ForkyardError as error:
+            if isinstance(error, Interrupted) or (exit := error._exit) is None:
+                raise
+        assert exit is not None
+        name, code = self._names.get(ending.command, f"command {ending.command}"), int(exit.get("code", 0))
+        if code != ending.code:
+            raise Diverged(f"{name} ended with {ending.code}, and its replay with {code}")
+        for (stream, output), was in zip(command._output.items(), ending.outputs or (), strict=False):
+            if (was,) != checksums(output):
+                raise Diverged(f"the replay of {name} has written another {stream}: {bytes(output[:200])!r}")

@@ -1,0 +1,241 @@
+"""`recover`, on sandboxes whose hosts are well. bugs/test_silent_host.py has those whose hosts are not."""
+
+import asyncio
+import pickle
+
+import pytest
+
+import forkyard
+from forkyard import Diverged, Invalid, LostCall, NotFound, SandboxLost
+
+
+async def ids(yard, labels):
+    return {info.id for info in await yard.sandboxes(labels=labels)}
+
+
+async def test_a_new_sandbox_has_the_last_save_and_the_old_one_is_gone(yard, box, labels):
+    await box.exec("echo saved >/state; sleep 1000 >&- 2>&- &")
+    await (await box.snapshot()).delete()
+    await box.update(ttl=600, labels={"turn": "3"})
+    await box.write("/state", "lost")
+    await box.exec("touch /more")
+    await box.read("/state")
+
+    heir = await box.recover()
+    assert heir.lost_calls == [LostCall("WriteFile /state", True), LostCall("Exec touch /more", True)]
+    assert (await heir.exec("cat /state; ls /more; pgrep -c sleep")).stdout == "saved\n1\n"
+    info = await heir.info()
+    assert (info.labels["turn"], bool(info.expires)) == ("3", True)
+    assert await ids(yard, labels) == {heir.id} != {box.id}
+    assert await box.recover() is heir
+    with pytest.raises(SandboxLost, match=heir.id):
+        await box.exec("true")
+    for call in box.info, box.pause, box.resume, box.park:
+        with pytest.raises(SandboxLost, match=heir.id):
+            await call()
+    with pytest.raises(NotFound):
+        await yard._transport.call("Yard/GetSandbox", {"id": box.id})
+    await box.destroy()
+    assert await ids(yard, labels) == {heir.id}
+
+
+async def test_a_replay_gives_the_same_state(box, tmp_path):
+    (tmp_path / "uploaded").write_text("uploaded\n")
+    await box.upload(tmp_path, "/work")
+    await box.shell().run("cd /work; export KEPT=kept")
+    await box.exec("cat >/work/fed", stdin=iter([b"one ", b"two\n"]))
+    reader = await box.start("read line; echo $line >/work/typed; exit 3", keep_stdin=True)
+    await reader.send("typed\n")
+    await reader.wait()
+    with pytest.raises(NotFound):
+        await box.remove("/work/missing")
+    with pytest.raises(forkyard.CommandTimeout):
+        await box.exec("echo late >/work/late; sleep 100", timeout=2)
+    await box.mkdir("/work/old")
+    await box.move("/work/old", "/work/new")
+    await asyncio.gather(*(box.exec(f"echo {n} >/work/new/{n}") for n in range(4)))
+
+    heir = await box.recover(replay=True)
+    seen = await heir.shell().run("echo $KEPT; cat uploaded fed typed late new/*")
+    assert seen.stdout.split() == ["kept", "uploaded", "one", "two", "typed", "late", *"0123"]
+    again = await heir.recover(replay=True)
+    assert (await again.shell().run("echo $KEPT; cat fed")).stdout == "kept\none two\n"
+
+
+@pytest.mark.parametrize("save", ["snapshot", "pause", "rollback", "park", "by another"])
+async def test_only_what_the_save_lacks_is_replayed(yard, box, labels, save):
+    await box.exec("printf a >>/log")
+    if save == "rollback":
+        snapshot = await box.snapshot()
+        await box.exec("printf undone >>/log")
+        await box.rollback(snapshot)
+    elif save == "by another":
+        async with forkyard.AsyncClient() as other:
+            await other.pause(labels=labels)
+    else:
+        await getattr(box, save)()
+    await box.exec("printf b >>/log")
+    heir = await box.recover(replay=True)
+    assert len(heir.lost_calls) == (2 if save == "park" else 1)
+    assert await heir.read("/log") == b"ab"
+
+
+async def test_a_command_that_was_running_at_the_save_is_waited_for_and_not_run_again(box):
+    job = await box.start("until [ -e /go ]; do sleep 0.05; done; sleep 0.5; printf job >>/log")
+    await box.snapshot()
+    await box.write("/go", "")
+    await job.wait()
+    await box.exec("printf ,after >>/log")
+    assert await (await box.recover(replay=True)).read("/log") == b"job,after"
+
+
+@pytest.mark.parametrize("script", ["head -c 16 /dev/urandom | od", "head -c 16 /dev/urandom | od >&2"])
+async def test_a_replay_that_differs_is_raised_and_leaves_nothing(yard, box, labels, script):
+    await box.exec(script)
+    with pytest.raises(Diverged, match="urandom"):
+        await box.recover(replay=True)
+    await box.destroy()
+    assert not await ids(yard, labels)
+
+
+async def test_a_replay_with_another_exit_code_is_raised(box):
+    now = int((await box.exec("date +%s")).stdout)
+    await box.snapshot()
+    code = 0
+    while code == 0:  # the last of these fails, and so will the first of their replay
+        code = (await box.exec(f"sleep 0.3; (($(date +%s) < {now + 8}))")).exit_code
+    with pytest.raises(Diverged, match="ended with 0, and its replay with 1"):
+        await box.recover(replay=True)
+    assert (await (await box.recover()).exec("echo usable")).stdout == "usable\n"
+
+
+async def test_calls_from_elsewhere_are_reported_and_refuse_a_replay(box):
+    await pickle.loads(pickle.dumps(box)).exec("touch /theirs")
+    await box.exec("touch /ours")
+    with pytest.raises(Diverged, match="1 calls or connections that this handle did not make"):
+        await box.recover(replay=True)
+    assert len((await box.recover()).lost_calls) == 2
+
+
+async def test_calls_too_large_to_remember_refuse_a_replay(box):
+    await box.write("/large", bytes(20 << 20))
+    with pytest.raises(Diverged, match="too large"):
+        await box.recover(replay=True)
+
+
+async def test_handles_share_one_bound_on_what_they_remember(yard, box, labels, monkeypatch):
+    monkeypatch.setattr("forkyard._history._MOST_SURPLUS", 2 << 20)
+    older, newer = [await yard.create("base", labels=labels) for _ in range(2)]
+    await box.write("/small", "kept")
+    for uploader in older, newer:
+        await uploader.write("/large", bytes(1 << 20))
+    with pytest.raises(Diverged, match="too large"):
+        await older.recover(replay=True)
+    assert await (await newer.recover(replay=True)).read("/large") == bytes(1 << 20)
+    assert await (await box.recover(replay=True)).read("/small") == b"kept"
+
+
+async def test_an_open_call_ends_and_is_left_to_its_caller(box):
+    await box.exec("printf a >>/log")
+    begun = asyncio.Event()
+    call = asyncio.create_task(box.exec("printf b >>/log; echo; sleep 1000", on_stdout=lambda _: begun.set()))
+    await begun.wait()
+    heir = await box.recover(replay=True)
+    with pytest.raises(SandboxLost):
+        await call
+    assert [lost.answered for lost in heir.lost_calls] == [True, False]
+    assert await heir.read("/log") == b"a"
+
+
+async def begin(box, letter, key=None):
+    """Returns an open call whose command has written its letter."""
+    begun = asyncio.Event()
+    script = f"printf {letter} >>/log; echo; sleep 1000"
+    call = asyncio.create_task(box.exec(script, key=key, on_stdout=lambda _: begun.set()))
+    await begun.wait()
+    return call
+
+
+async def cancel(call):
+    call.cancel()
+    await asyncio.wait([call])
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+async def test_a_cancelled_call_is_replayed_if_its_caller_has_gone_on(box, is_repeat):
+    await cancel(await begin(box, "a", "first" if is_repeat else None))
+    call = await (begin(box, "a", "first") if is_repeat else begin(box, "b"))
+    heir = await box.recover(replay=True)
+    with pytest.raises(SandboxLost):
+        await call
+    assert len(await heir.commands()) == (0 if is_repeat else 1)
+    if not is_repeat:
+        assert (await heir.exec("until [ -s /log ]; do sleep 0.05; done; cat /log")).stdout == "a"
+
+
+@pytest.mark.parametrize("then", ["a read", "a call during the recovery"])
+async def test_a_replay_is_refused_if_a_caller_may_have_gone_on(box, then):
+    await cancel(await begin(box, "a"))
+    if then == "a read":
+        assert await box.read("/log") == b"a"
+    others = [] if then == "a read" else [box.exec("true")]
+    outcome, *_ = await asyncio.gather(box.recover(replay=True), *others, return_exceptions=True)
+    assert isinstance(outcome, Diverged) and "has gone on" in str(outcome)
+
+
+async def test_a_call_that_a_recovery_has_ended_is_left_though_others_follow(box):
+    async def go_on(call):
+        with pytest.raises(SandboxLost):
+            await call
+        with pytest.raises(SandboxLost):
+            await box.exec("true")
+
+    _, heir = await asyncio.gather(go_on(await begin(box, "a")), box.recover(replay=True))
+    assert not await heir.commands()
+
+
+@pytest.mark.parametrize("way", ["network", "services", "forward", "closed again"])
+async def test_a_sandbox_that_others_can_see_is_recovered_but_not_replayed(yard, labels, way):
+    options = {"network": {"network": ["192.0.2.1"]}, "services": {"services": {"model": "http://192.0.2.1"}}}
+    box = await yard.create("base", labels=labels, **options.get(way, {}))
+    if way == "forward":
+        await (await box.forward(80)).close()
+    if way == "closed again":
+        await box.update(network=["192.0.2.1"])
+        await box.update(network=False)
+    await box.exec("touch /unsaved")
+    with pytest.raises(Invalid, match="must not run twice"):
+        await box.recover(replay=True)
+    await box.stat("/unsaved")
+    spec = (await box.info()).spec
+    heir = await box.recover()
+    assert (await heir.info()).spec == spec
+    assert await ids(yard, labels) == {heir.id}
+
+
+async def test_a_stale_handle_recovers_nothing(box):
+    stale = pickle.loads(pickle.dumps(box))
+    await box.rollback(await box.snapshot())
+    with pytest.raises(SandboxLost):
+        await stale.recover()
+    await box.exec("true")
+
+
+async def test_a_recovery_waits_for_a_hold(box):
+    await box.pause(hold=True)
+    recovery = asyncio.create_task(box.recover())
+    await asyncio.sleep(1)
+    assert (await box.info()).on_hold and not recovery.done()
+    await box.resume()
+    await (await recovery).exec("true")
+
+
+def test_leaving_a_group_destroys_what_has_replaced_its_children(labels):
+    with forkyard.Client() as yard, yard.create(labels=labels) as parent, parent.snapshot() as snapshot:
+        with snapshot.fork(3) as group:
+            for child in group:
+                child.exec("echo turn >/turn")
+            assert not group[0].wait_until_silent(0.5)
+            heirs = [child.recover(replay=True) for child in group]
+            assert [heir.read("/turn") for heir in heirs] == [b"turn\n"] * 3
+        assert [info.id for info in yard.sandboxes(labels=labels)] == [parent.id]

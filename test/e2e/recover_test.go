@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/test/clustertest"
+)
+
+func TestRecover(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, "--hosts", "2", "--host-memory", "1GiB", "--host-lease", "5m"), t.Context()
+	replay := client.Recovery{Replay: true}
+	create := func(t *testing.T) *client.Sandbox {
+		return must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t)
+	}
+
+	t.Run("ReplaysWhatTheSaveLacks", func(t *testing.T) {
+		box := create(t)
+		sh(t, box, "printf a >>/log")
+		check(t, c.Sandbox(box.ID).Pause(ctx)) // of which the handle does not know
+		check(t, box.Write(ctx, "/written", []byte("w")))
+		wantKind(t, "a removal", box.Remove(ctx, "/missing"), api.NotFound)
+		reader := must(box.Exec(ctx, &api.ExecRequest{Script: "cat >>/log; echo fed; exit 3", Background: true, KeepStdin: true}, client.Output{}))(t)
+		check(t, box.Input(ctx, reader.Command, []byte("b"), true))
+		must(box.Attach(ctx, reader.Command, client.Output{}))(t)
+		sh(t, box, "cat /written >>/log; cat /log")
+		for range 2 {
+			heir, lost, err := box.Recover(ctx, replay)
+			if check(t, err); len(lost) != 5 || heir.ID == box.ID {
+				t.Errorf("%s has lost %v", heir.ID, lost)
+			}
+			_, err = box.Run(ctx, "true")
+			wantKind(t, "a call to the old sandbox", err, api.SandboxLost)
+			_, err = box.Get(ctx)
+			for _, err := range []error{err, box.Pause(ctx), box.PauseAndHold(ctx), box.Resume(ctx), box.Park(ctx)} {
+				wantKind(t, "a call on the old sandbox's record", err, api.SandboxLost)
+			}
+			check(t, box.Destroy(ctx))
+			if text := must(heir.Read(ctx, "/log"))(t); string(text) != "abw" {
+				t.Errorf("its log is %q", text)
+			}
+			box = heir
+		}
+	})
+
+	t.Run("ReplaysEveryPieceOfAnUpload", func(t *testing.T) {
+		box, data := create(t), make([]byte, 7<<20)
+		rand.Read(data)
+		check(t, box.Upload(ctx, "/file", bytes.NewReader(data), 0o644))
+		check(t, box.WriteArchive(ctx, client.Place{Path: "/tmp"}, func(add client.AddFunc) error {
+			return add(&tar.Header{Name: "entry", Mode: 0o644, Size: int64(len(data))}, bytes.NewReader(data))
+		}))
+		heir, lost, err := box.Recover(ctx, replay)
+		if check(t, err); len(lost) < 4 {
+			t.Errorf("it has lost only %v", lost)
+		}
+		for _, path := range []string{"/file", "/tmp/entry"} {
+			if !bytes.Equal(must(heir.Read(ctx, path))(t), data) {
+				t.Errorf("%s differs", path)
+			}
+		}
+	})
+
+	t.Run("ReportsADifference", func(t *testing.T) {
+		for name, spoil := range map[string]func(*client.Sandbox){
+			"another output":        func(box *client.Sandbox) { sh(t, box, "head -c 16 /dev/urandom | od") },
+			"another handle's call": func(box *client.Sandbox) { sh(t, c.Sandbox(box.ID), "touch /theirs") },
+		} {
+			box := create(t)
+			spoil(box)
+			sh(t, box, "true")
+			heir, _, err := box.Recover(ctx, replay)
+			if !errors.Is(err, client.ErrDiverged) || api.KindOf(err) != api.SandboxLost {
+				t.Errorf("%s gives %v", name, err)
+			}
+			check(t, heir.Destroy(ctx))
+		}
+	})
+
+	// begin returns once its command has started, and ended gives the call's error.
+	begin := func(ctx context.Context, box *client.Sandbox, script string) (ended chan error) {
+		started, ended := make(chan struct{}), make(chan error, 1)
+		go func() {
+			_, err := box.Exec(ctx, &api.ExecRequest{Script: script}, client.Output{Started: func(*api.Started) { close(started) }})
+			ended <- err
+		}()
+		<-started
+		return ended
+	}
+	withCancelledCall := func(t *testing.T) *client.Sandbox {
+		box := create(t)
+		ctx, cancel := context.WithCancel(ctx)
+		ended := begin(ctx, box, "printf a >>/log; sleep 1000")
+		cancel()
+		<-ended
+		return box
+	}
+
+	t.Run("ReplaysACancelledCallThatItsCallerHasGoneOnFrom", func(t *testing.T) {
+		box := withCancelledCall(t)
+		open := begin(ctx, box, "printf b >>/log; sleep 1000")
+		heir, _, err := box.Recover(ctx, replay)
+		check(t, err)
+		wantKind(t, "the open call", <-open, api.SandboxLost)
+		if running := must(c.Guest.ListCommands(ctx, heir.Target()))(t).Commands; len(running) != 1 {
+			t.Fatalf("it runs %v", running)
+		}
+		wantOutput(t, heir, "until [ -s /log ]; do sleep 0.05; done; cat /log", "a")
+		check(t, heir.Destroy(ctx))
+	})
+
+	t.Run("RefusesAReplayIfACallerMayHaveGoneOn", func(t *testing.T) {
+		box := withCancelledCall(t)
+		must(box.Read(ctx, "/etc/passwd"))(t)
+		heir, _, err := box.Recover(ctx, replay)
+		if !errors.Is(err, client.ErrDiverged) {
+			t.Errorf("it gives %v", err)
+		}
+		check(t, heir.Destroy(ctx))
+	})
+
+	t.Run("ReplaysNothingAfterAConnection", func(t *testing.T) {
+		box := create(t)
+		_, _ = box.Dial(ctx, 1)
+		_, _, err := box.Recover(ctx, replay)
+		wantKind(t, "a replay", err, api.Invalid)
+		heir, _, err := box.Recover(ctx, client.Recovery{})
+		check(t, err)
+		sh(t, heir, "true")
+	})
+
+	t.Run("WaitsForNoSilentHost", func(t *testing.T) {
+		box := create(t)
+		sh(t, box, "printf a >>/log")
+		daemon := c.Part("host0", "daemon")
+		check(t, syscall.Kill(daemon, syscall.SIGSTOP))
+		defer syscall.Kill(daemon, syscall.SIGCONT)
+		open := make(chan error, 1)
+		go func() {
+			_, err := box.Run(context.WithoutCancel(ctx), "printf b >>/log")
+			open <- err
+		}()
+		check(t, box.AwaitSilence(ctx))
+		if len(open) > 0 {
+			t.Fatal("the notice has ended a call")
+		}
+		heir, _, err := box.Recover(ctx, replay)
+		check(t, err)
+		wantKind(t, "the open call", <-open, api.SandboxLost)
+		wantOutput(t, heir, "printf b >>/log; cat /log", "ab")
+	})
+}
