@@ -11,7 +11,6 @@ An *independent* check or review is one by a model that had not written what it 
 - [Engines: Ceph behind plain S3, and etcd](engines.md)
 - [How the benchmark knows the right answer, and what it counts](benchmark.md)
 - [What is left to try](what-is-left.md)
-- [Changes that are waiting for CI](awaiting-ci.md)
 
 **Snapshots and storage**
 - [The snapshot format](snapshot-format.md)

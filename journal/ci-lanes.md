@@ -103,4 +103,4 @@ The bar was 18 minutes on 32 cores, and it is missed. The wide lanes fill the ma
 | 4dd3e3f4 | Passed in 24 min 7 s. |
 | 0c206651 | **Failed** in about a dozen tests, in 46 minutes, beside other work at a load of 130 and more, and with up to 40% of the CPU stolen. Among the causes were a data race, a stopped image server that was not reported as a fault, and a sleep that stolen time hid from the timer watch. [A passed memory ceiling](ceiling.md#when-the-brake-is-outrun) is still open. |
 | b45c46cb, 72db40d5, 4dfa0c37 | **Stopped** after 14, 2 and 6 minutes, to take later fixes. Nothing had failed yet, but the last would have: a test of `stock` looked for a clone's original by a name that the image server no longer uses. |
-| 4fb94007 | **Failed** in two tests, in about 30 minutes, with up to 39% of the CPU stolen. A host took up to 20 s to notice a read-only store, which 190df8f3 fixes. `test_a_pickle_has_the_generation_and_no_key` runs Python with `-X dev`, whose asyncio reported a slow callback on stderr; that is open. |
+| 4fb94007 | **Failed** in two tests, in 31 minutes, with up to 39% of the CPU stolen. A host took up to 20 s to notice a read-only store, which 190df8f3 fixes. `test_a_pickle_has_the_generation_and_no_key` runs Python with `-X dev`, whose asyncio reported a slow callback on stderr; that is open. |

@@ -12,7 +12,9 @@ import pytest
 from forkyard import Client, SandboxLost, Unauthenticated
 
 WORKER = """
-import pickle, sys, forkyard
+import logging, pickle, sys, forkyard
+# Development mode logs each callback that takes over 0.1 s, which says only that the machine is busy.
+logging.getLogger("asyncio").addFilter(lambda record: record.msg != "Executing %s took %.3f seconds")
 box, snapshot, command = pickle.load(sys.stdin.buffer)
 try:
     print(box.exec("cat /note").stdout, command.wait().stdout, snapshot.info().sandbox == box.id)
