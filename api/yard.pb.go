@@ -134,6 +134,56 @@ func (Failure_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_yard_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type Dependency_Condition int32
+
+const (
+	Dependency_STARTED Dependency_Condition = 0
+	Dependency_HEALTHY Dependency_Condition = 1
+	// It has exited with 0.
+	Dependency_COMPLETED Dependency_Condition = 2
+)
+
+// Enum value maps for Dependency_Condition.
+var (
+	Dependency_Condition_name = map[int32]string{
+		0: "STARTED",
+		1: "HEALTHY",
+		2: "COMPLETED",
+	}
+	Dependency_Condition_value = map[string]int32{
+		"STARTED":   0,
+		"HEALTHY":   1,
+		"COMPLETED": 2,
+	}
+)
+
+func (x Dependency_Condition) Enum() *Dependency_Condition {
+	p := new(Dependency_Condition)
+	*p = x
+	return p
+}
+
+func (x Dependency_Condition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Dependency_Condition) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_yard_proto_enumTypes[1].Descriptor()
+}
+
+func (Dependency_Condition) Type() protoreflect.EnumType {
+	return &file_api_yard_proto_enumTypes[1]
+}
+
+func (x Dependency_Condition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Dependency_Condition.Descriptor instead.
+func (Dependency_Condition) EnumDescriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{11, 0}
+}
+
 type Sandbox_State int32
 
 const (
@@ -171,11 +221,11 @@ func (x Sandbox_State) String() string {
 }
 
 func (Sandbox_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_yard_proto_enumTypes[1].Descriptor()
+	return file_api_yard_proto_enumTypes[2].Descriptor()
 }
 
 func (Sandbox_State) Type() protoreflect.EnumType {
-	return &file_api_yard_proto_enumTypes[1]
+	return &file_api_yard_proto_enumTypes[2]
 }
 
 func (x Sandbox_State) Number() protoreflect.EnumNumber {
@@ -184,7 +234,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Change_Kind int32
@@ -223,11 +273,11 @@ func (x Change_Kind) String() string {
 }
 
 func (Change_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_yard_proto_enumTypes[2].Descriptor()
+	return file_api_yard_proto_enumTypes[3].Descriptor()
 }
 
 func (Change_Kind) Type() protoreflect.EnumType {
-	return &file_api_yard_proto_enumTypes[2]
+	return &file_api_yard_proto_enumTypes[3]
 }
 
 func (x Change_Kind) Number() protoreflect.EnumNumber {
@@ -236,7 +286,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -276,11 +326,11 @@ func (x WriteArchiveRequest_Links) String() string {
 }
 
 func (WriteArchiveRequest_Links) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_yard_proto_enumTypes[3].Descriptor()
+	return file_api_yard_proto_enumTypes[4].Descriptor()
 }
 
 func (WriteArchiveRequest_Links) Type() protoreflect.EnumType {
-	return &file_api_yard_proto_enumTypes[3]
+	return &file_api_yard_proto_enumTypes[4]
 }
 
 func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
@@ -289,7 +339,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{84, 0}
 }
 
 type Empty struct {
@@ -866,7 +916,10 @@ type Spec struct {
 	// Off, for what it costs. Turn it on for rollouts that are too long to do again when a host dies. See journal/periodic-saves.md.
 	SaveEvery *durationpb.Duration `protobuf:"bytes,141,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
 	// From level 4. A fork can add to them, and lifts none. An image has none.
-	Restrictions  *Restrictions `protobuf:"bytes,220,opt,name=restrictions,proto3" json:"restrictions,omitempty"`
+	Restrictions *Restrictions `protobuf:"bytes,220,opt,name=restrictions,proto3" json:"restrictions,omitempty"`
+	// From level 4, at most 16. They are given to a Fork that names no source, and never change.
+	// `env`, `user` and `workdir` above then apply to the default container only, over its own.
+	Containers    []*Container `protobuf:"bytes,250,rep,name=containers,proto3" json:"containers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +1038,362 @@ func (x *Spec) GetRestrictions() *Restrictions {
 	return nil
 }
 
+func (x *Spec) GetContainers() []*Container {
+	if x != nil {
+		return x.Containers
+	}
+	return nil
+}
+
+// A Container is one of several parts of a sandbox, with files, processes and an address of its own. The others cannot see into it.
+// All share the sandbox's limits, its network's rules, its snapshots and its fate.
+type Container struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The image that its files came from.
+	Image   string            `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	Env     map[string]string `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	User    string            `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	Workdir string            `protobuf:"bytes,5,opt,name=workdir,proto3" json:"workdir,omitempty"`
+	// Its name, if this is empty.
+	Hostname string   `protobuf:"bytes,6,opt,name=hostname,proto3" json:"hostname,omitempty"`
+	Mounts   []*Mount `protobuf:"bytes,7,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	// The size of /dev/shm. Zero is as in any sandbox.
+	ShmBytes uint64 `protobuf:"varint,8,opt,name=shm_bytes,json=shmBytes,proto3" json:"shm_bytes,omitempty"`
+	// It shares the network of that container, which has one of its own, loopback included.
+	NetworkOf string `protobuf:"bytes,9,opt,name=network_of,json=networkOf,proto3" json:"network_of,omitempty"`
+	// It has only loopback.
+	NoNetwork bool `protobuf:"varint,10,opt,name=no_network,json=noNetwork,proto3" json:"no_network,omitempty"`
+	// Other names by which all containers find it.
+	Aliases []string `protobuf:"bytes,11,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// More lines for its /etc/hosts.
+	ExtraHosts []*HostEntry `protobuf:"bytes,12,rep,name=extra_hosts,json=extraHosts,proto3" json:"extra_hosts,omitempty"`
+	// The rest says how Compose.Up starts its main command.
+	Startup       *Startup      `protobuf:"bytes,13,opt,name=startup,proto3" json:"startup,omitempty"`
+	DependsOn     []*Dependency `protobuf:"bytes,14,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	Tty           bool          `protobuf:"varint,15,opt,name=tty,proto3" json:"tty,omitempty"`
+	StdinOpen     bool          `protobuf:"varint,16,opt,name=stdin_open,json=stdinOpen,proto3" json:"stdin_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Container) Reset() {
+	*x = Container{}
+	mi := &file_api_yard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Container) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Container) ProtoMessage() {}
+
+func (x *Container) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Container.ProtoReflect.Descriptor instead.
+func (*Container) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Container) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Container) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *Container) GetEnv() map[string]string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
+func (x *Container) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Container) GetWorkdir() string {
+	if x != nil {
+		return x.Workdir
+	}
+	return ""
+}
+
+func (x *Container) GetHostname() string {
+	if x != nil {
+		return x.Hostname
+	}
+	return ""
+}
+
+func (x *Container) GetMounts() []*Mount {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
+func (x *Container) GetShmBytes() uint64 {
+	if x != nil {
+		return x.ShmBytes
+	}
+	return 0
+}
+
+func (x *Container) GetNetworkOf() string {
+	if x != nil {
+		return x.NetworkOf
+	}
+	return ""
+}
+
+func (x *Container) GetNoNetwork() bool {
+	if x != nil {
+		return x.NoNetwork
+	}
+	return false
+}
+
+func (x *Container) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *Container) GetExtraHosts() []*HostEntry {
+	if x != nil {
+		return x.ExtraHosts
+	}
+	return nil
+}
+
+func (x *Container) GetStartup() *Startup {
+	if x != nil {
+		return x.Startup
+	}
+	return nil
+}
+
+func (x *Container) GetDependsOn() []*Dependency {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
+}
+
+func (x *Container) GetTty() bool {
+	if x != nil {
+		return x.Tty
+	}
+	return false
+}
+
+func (x *Container) GetStdinOpen() bool {
+	if x != nil {
+		return x.StdinOpen
+	}
+	return false
+}
+
+// A Mount shows a volume, which is a directory that containers may share. That begins as what the image of the first to mount it has at `path`.
+type Mount struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Volume   string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	ReadOnly bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The volume does not begin with this container's files.
+	NoCopy        bool `protobuf:"varint,4,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mount) Reset() {
+	*x = Mount{}
+	mi := &file_api_yard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mount) ProtoMessage() {}
+
+func (x *Mount) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mount.ProtoReflect.Descriptor instead.
+func (*Mount) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Mount) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *Mount) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Mount) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *Mount) GetNoCopy() bool {
+	if x != nil {
+		return x.NoCopy
+	}
+	return false
+}
+
+type HostEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostEntry) Reset() {
+	*x = HostEntry{}
+	mi := &file_api_yard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostEntry) ProtoMessage() {}
+
+func (x *HostEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostEntry.ProtoReflect.Descriptor instead.
+func (*HostEntry) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HostEntry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HostEntry) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// A Dependency holds a container's main command back until another's has got that far.
+type Dependency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Container     string                 `protobuf:"bytes,1,opt,name=container,proto3" json:"container,omitempty"`
+	Condition     Dependency_Condition   `protobuf:"varint,2,opt,name=condition,proto3,enum=forkyard.v1.Dependency_Condition" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dependency) Reset() {
+	*x = Dependency{}
+	mi := &file_api_yard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dependency) ProtoMessage() {}
+
+func (x *Dependency) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
+func (*Dependency) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Dependency) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
+func (x *Dependency) GetCondition() Dependency_Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return Dependency_STARTED
+}
+
 // Restrictions are privileges that each new command of a sandbox is denied. A process that was running already keeps what it had.
 type Restrictions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -998,7 +1407,7 @@ type Restrictions struct {
 
 func (x *Restrictions) Reset() {
 	*x = Restrictions{}
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1419,7 @@ func (x *Restrictions) String() string {
 func (*Restrictions) ProtoMessage() {}
 
 func (x *Restrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1432,7 @@ func (x *Restrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
 func (*Restrictions) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restrictions) GetDroppedCapabilities() uint64 {
@@ -1052,7 +1461,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1473,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1486,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Service) GetUrl() string {
@@ -1114,7 +1523,7 @@ type Startup struct {
 
 func (x *Startup) Reset() {
 	*x = Startup{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1535,7 @@ func (x *Startup) String() string {
 func (*Startup) ProtoMessage() {}
 
 func (x *Startup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1548,7 @@ func (x *Startup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Startup.ProtoReflect.Descriptor instead.
 func (*Startup) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Startup) GetEntrypoint() []string {
@@ -1228,7 +1637,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1649,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1662,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1384,7 +1793,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1805,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1818,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Usage) GetParked() bool {
@@ -1506,7 +1915,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1927,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1940,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetId() string {
@@ -1633,7 +2042,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +2054,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +2067,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Image) GetName() string {
@@ -1719,14 +2128,16 @@ type Target struct {
 	Impatient bool `protobuf:"varint,70,opt,name=impatient,proto3" json:"impatient,omitempty"`
 	// The call waits for somebody else to resume a paused sandbox.
 	// Off, as a call means that the sandbox is wanted. Turn it on for a look that nobody has just asked for. See journal/bugs/watch-undoes-a-pause.md.
-	Passive       bool `protobuf:"varint,75,opt,name=passive,proto3" json:"passive,omitempty"`
+	Passive bool `protobuf:"varint,75,opt,name=passive,proto3" json:"passive,omitempty"`
+	// For Exec, Dial and the calls on files, in a sandbox that has containers. The default is the one named "main", or else "default", or else the only one.
+	Container     string `protobuf:"bytes,250,opt,name=container,proto3" json:"container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2149,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2162,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Target) GetSandbox() string {
@@ -1796,6 +2207,13 @@ func (x *Target) GetPassive() bool {
 	return false
 }
 
+func (x *Target) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1811,7 +2229,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2241,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2254,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRequest) GetId() string {
@@ -1907,7 +2325,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2337,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2350,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -2100,7 +2518,7 @@ type Replaced struct {
 
 func (x *Replaced) Reset() {
 	*x = Replaced{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2530,7 @@ func (x *Replaced) String() string {
 func (*Replaced) ProtoMessage() {}
 
 func (x *Replaced) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2543,7 @@ func (x *Replaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
 func (*Replaced) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replaced) GetSandbox() string {
@@ -2167,7 +2585,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2597,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2610,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Silence) GetSandboxes() []string {
@@ -2226,7 +2644,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2656,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2669,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Graft) GetPath() string {
@@ -2319,7 +2737,7 @@ type DeleteSnapshotsRequest struct {
 
 func (x *DeleteSnapshotsRequest) Reset() {
 	*x = DeleteSnapshotsRequest{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2749,7 @@ func (x *DeleteSnapshotsRequest) String() string {
 func (*DeleteSnapshotsRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2762,7 @@ func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
@@ -2370,7 +2788,7 @@ type DeleteSnapshotsResponse struct {
 
 func (x *DeleteSnapshotsResponse) Reset() {
 	*x = DeleteSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2800,7 @@ func (x *DeleteSnapshotsResponse) String() string {
 func (*DeleteSnapshotsResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2813,7 @@ func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DeleteSnapshotsResponse) GetMore() bool {
@@ -2421,7 +2839,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2851,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2864,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RenewRunRequest) GetName() string {
@@ -2497,7 +2915,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2927,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2940,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Renewal) GetAt() *timestamppb.Timestamp {
@@ -2558,7 +2976,7 @@ type DeclareRestoreRequest struct {
 
 func (x *DeclareRestoreRequest) Reset() {
 	*x = DeclareRestoreRequest{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2988,7 @@ func (x *DeclareRestoreRequest) String() string {
 func (*DeclareRestoreRequest) ProtoMessage() {}
 
 func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +3001,7 @@ func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRestoreRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeclareRestoreRequest) GetKey() string {
@@ -2609,7 +3027,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +3039,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +3052,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -2654,7 +3072,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +3084,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +3097,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -2709,7 +3127,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +3139,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +3152,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -2775,7 +3193,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3205,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3218,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -2827,7 +3245,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3257,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3270,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2884,7 +3302,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3314,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3327,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -3000,7 +3418,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3430,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3443,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -3157,7 +3575,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3587,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3600,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -3232,7 +3650,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3662,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3675,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Outcome) GetId() string {
@@ -3325,7 +3743,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3755,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3768,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -3397,7 +3815,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3827,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3840,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -3463,7 +3881,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3893,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3906,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -3514,7 +3932,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3944,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3957,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -3560,7 +3978,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3990,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +4003,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -3635,7 +4053,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +4065,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +4078,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -3731,7 +4149,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +4161,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +4174,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -3807,7 +4225,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +4237,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +4250,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -3922,7 +4340,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4352,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4365,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -4002,7 +4420,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4432,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4445,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -4046,7 +4464,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4476,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4489,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -4101,7 +4519,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4531,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4544,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -4180,7 +4598,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4610,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4623,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4324,7 +4742,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4754,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4767,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -4368,7 +4786,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4798,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4811,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -4422,7 +4840,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4852,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4865,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *HostStatus) GetName() string {
@@ -4550,7 +4968,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4980,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4575,7 +4993,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -4743,7 +5161,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +5173,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +5186,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -4795,7 +5213,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4807,7 +5225,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4820,7 +5238,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -4849,7 +5267,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +5279,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +5292,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CollectRequest) GetHold() bool {
@@ -4914,7 +5332,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5344,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5357,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -4999,7 +5417,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5011,7 +5429,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5024,7 +5442,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -5060,7 +5478,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5490,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5503,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -5159,7 +5577,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5589,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5602,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -5287,7 +5705,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5299,7 +5717,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5312,7 +5730,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -5523,7 +5941,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5535,7 +5953,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5548,7 +5966,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Keep) GetHead() uint64 {
@@ -5575,7 +5993,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5587,7 +6005,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5600,7 +6018,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -5637,7 +6055,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5649,7 +6067,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5662,7 +6080,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -5766,7 +6184,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +6196,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +6209,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Started) GetCommand() string {
@@ -5906,7 +6324,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5918,7 +6336,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +6349,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -6034,7 +6452,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6046,7 +6464,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6059,7 +6477,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -6107,7 +6525,7 @@ type PastLog struct {
 
 func (x *PastLog) Reset() {
 	*x = PastLog{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6119,7 +6537,7 @@ func (x *PastLog) String() string {
 func (*PastLog) ProtoMessage() {}
 
 func (x *PastLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6132,7 +6550,7 @@ func (x *PastLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
 func (*PastLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *PastLog) GetSandbox() string {
@@ -6193,7 +6611,7 @@ type PastLogs struct {
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6205,7 +6623,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6218,7 +6636,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -6248,13 +6666,14 @@ type LogEntry struct {
 	Tag string `protobuf:"bytes,180,opt,name=tag,proto3" json:"tag,omitempty"`
 	// From level 4: its command's id, if that is the main command of a container which has been started again.
 	Id            string `protobuf:"bytes,220,opt,name=id,proto3" json:"id,omitempty"`
+	Container     string `protobuf:"bytes,250,opt,name=container,proto3" json:"container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6266,7 +6685,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6279,7 +6698,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -6359,6 +6778,13 @@ func (x *LogEntry) GetId() string {
 	return ""
 }
 
+func (x *LogEntry) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
 // Stalled is the time that a command lost, by cause, in microseconds. No instant
 // counts twice. Its timeout stood still for all but own_us.
 type Stalled struct {
@@ -6396,7 +6822,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6408,7 +6834,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6421,7 +6847,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -6541,7 +6967,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6553,7 +6979,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6566,7 +6992,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -6653,7 +7079,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6665,7 +7091,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6678,7 +7104,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -6754,7 +7180,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6766,7 +7192,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6779,7 +7205,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -6828,7 +7254,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6840,7 +7266,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6853,7 +7279,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -6887,14 +7313,15 @@ type CommandInfo struct {
 	Tag     string                 `protobuf:"bytes,6,opt,name=tag,proto3" json:"tag,omitempty"`
 	Pty     bool                   `protobuf:"varint,7,opt,name=pty,proto3" json:"pty,omitempty"`
 	// Only in a list: no caller is attached to it.
-	Abandoned     bool `protobuf:"varint,180,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned     bool   `protobuf:"varint,180,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Container     string `protobuf:"bytes,250,opt,name=container,proto3" json:"container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6906,7 +7333,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6919,7 +7346,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -6978,6 +7405,13 @@ func (x *CommandInfo) GetAbandoned() bool {
 	return false
 }
 
+func (x *CommandInfo) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
 type ListCommandsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those still running.
@@ -6993,7 +7427,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7439,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7452,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -7060,7 +7494,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7072,7 +7506,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7085,7 +7519,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SavedCalls) GetSandbox() string {
@@ -7124,7 +7558,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7136,7 +7570,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7149,7 +7583,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -7221,7 +7655,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7233,7 +7667,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7246,7 +7680,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -7296,7 +7730,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7308,7 +7742,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7321,7 +7755,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -7417,7 +7851,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7429,7 +7863,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7442,7 +7876,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -7502,7 +7936,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7514,7 +7948,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7527,7 +7961,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -7579,7 +8013,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7591,7 +8025,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7604,7 +8038,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{82}
+	return file_api_yard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -7665,7 +8099,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7677,7 +8111,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7690,7 +8124,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{83}
+	return file_api_yard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *FileInfo) GetName() string {
@@ -7780,7 +8214,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7792,7 +8226,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7805,7 +8239,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{84}
+	return file_api_yard_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -7832,7 +8266,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7844,7 +8278,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7857,7 +8291,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{85}
+	return file_api_yard_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -7897,7 +8331,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7909,7 +8343,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7922,7 +8356,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{86}
+	return file_api_yard_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -7993,7 +8427,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8005,7 +8439,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8018,7 +8452,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{87}
+	return file_api_yard_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -8104,7 +8538,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
-	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xd7\x05\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\"\x90\x06\n" +
 	"\x04Spec\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.forkyard.v1.LimitsR\x06limits\x12.\n" +
 	"\anetwork\x18\x02 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12,\n" +
@@ -8118,7 +8552,10 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bservices\x18\x8c\x01 \x03(\v2\x1f.forkyard.v1.Spec.ServicesEntryR\bservices\x129\n" +
 	"\n" +
 	"save_every\x18\x8d\x01 \x01(\v2\x19.google.protobuf.DurationR\tsaveEvery\x12>\n" +
-	"\frestrictions\x18\xdc\x01 \x01(\v2\x19.forkyard.v1.RestrictionsR\frestrictions\x1a6\n" +
+	"\frestrictions\x18\xdc\x01 \x01(\v2\x19.forkyard.v1.RestrictionsR\frestrictions\x127\n" +
+	"\n" +
+	"containers\x18\xfa\x01 \x03(\v2\x16.forkyard.v1.ContainerR\n" +
+	"containers\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
@@ -8126,7 +8563,49 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"m\n" +
+	"\x10_pause_on_expiry\"\xdd\x04\n" +
+	"\tContainer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05image\x18\x02 \x01(\tR\x05image\x121\n" +
+	"\x03env\x18\x03 \x03(\v2\x1f.forkyard.v1.Container.EnvEntryR\x03env\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12\x18\n" +
+	"\aworkdir\x18\x05 \x01(\tR\aworkdir\x12\x1a\n" +
+	"\bhostname\x18\x06 \x01(\tR\bhostname\x12*\n" +
+	"\x06mounts\x18\a \x03(\v2\x12.forkyard.v1.MountR\x06mounts\x12\x1b\n" +
+	"\tshm_bytes\x18\b \x01(\x04R\bshmBytes\x12\x1d\n" +
+	"\n" +
+	"network_of\x18\t \x01(\tR\tnetworkOf\x12\x1d\n" +
+	"\n" +
+	"no_network\x18\n" +
+	" \x01(\bR\tnoNetwork\x12\x18\n" +
+	"\aaliases\x18\v \x03(\tR\aaliases\x127\n" +
+	"\vextra_hosts\x18\f \x03(\v2\x16.forkyard.v1.HostEntryR\n" +
+	"extraHosts\x12.\n" +
+	"\astartup\x18\r \x01(\v2\x14.forkyard.v1.StartupR\astartup\x126\n" +
+	"\n" +
+	"depends_on\x18\x0e \x03(\v2\x17.forkyard.v1.DependencyR\tdependsOn\x12\x10\n" +
+	"\x03tty\x18\x0f \x01(\bR\x03tty\x12\x1d\n" +
+	"\n" +
+	"stdin_open\x18\x10 \x01(\bR\tstdinOpen\x1a6\n" +
+	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
+	"\x05Mount\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x17\n" +
+	"\ano_copy\x18\x04 \x01(\bR\x06noCopy\"9\n" +
+	"\tHostEntry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa1\x01\n" +
+	"\n" +
+	"Dependency\x12\x1c\n" +
+	"\tcontainer\x18\x01 \x01(\tR\tcontainer\x12?\n" +
+	"\tcondition\x18\x02 \x01(\x0e2!.forkyard.v1.Dependency.ConditionR\tcondition\"4\n" +
+	"\tCondition\x12\v\n" +
+	"\aSTARTED\x10\x00\x12\v\n" +
+	"\aHEALTHY\x10\x01\x12\r\n" +
+	"\tCOMPLETED\x10\x02\"m\n" +
 	"\fRestrictions\x121\n" +
 	"\x14dropped_capabilities\x18\x01 \x01(\x04R\x13droppedCapabilities\x12*\n" +
 	"\x11no_new_privileges\x18\x02 \x01(\bR\x0fnoNewPrivileges\"\x94\x01\n" +
@@ -8212,7 +8691,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\v2\x11.forkyard.v1.SpecR\x04spec\x124\n" +
 	"\acreated\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12#\n" +
 	"\rlogical_bytes\x18\x05 \x01(\x04R\flogicalBytes\x12\x1a\n" +
-	"\bmanifest\x18y \x01(\tR\bmanifest\"\xa0\x01\n" +
+	"\bmanifest\x18y \x01(\tR\bmanifest\"\xbf\x01\n" +
 	"\x06Target\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -8221,7 +8700,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x1c\n" +
 	"\timpatient\x18F \x01(\bR\timpatient\x12\x18\n" +
-	"\apassive\x18K \x01(\bR\apassive\"q\n" +
+	"\apassive\x18K \x01(\bR\apassive\x12\x1d\n" +
+	"\tcontainer\x18\xfa\x01 \x01(\tR\tcontainer\"q\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x13\n" +
@@ -8650,7 +9130,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\bPastLogs\x12(\n" +
-	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xc7\x02\n" +
+	"\x04logs\x18\x01 \x03(\v2\x14.forkyard.v1.PastLogR\x04logs\"\xe6\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x124\n" +
@@ -8664,7 +9144,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\vstderr_size\x18\t \x01(\x04R\n" +
 	"stderrSize\x12\x11\n" +
 	"\x03tag\x18\xb4\x01 \x01(\tR\x03tag\x12\x0f\n" +
-	"\x02id\x18\xdc\x01 \x01(\tR\x02id\"\xa3\x03\n" +
+	"\x02id\x18\xdc\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\tcontainer\x18\xfa\x01 \x01(\tR\tcontainer\"\xa3\x03\n" +
 	"\aStalled\x12\x19\n" +
 	"\bfence_us\x18\x01 \x01(\x03R\afenceUs\x12\x19\n" +
 	"\bstore_us\x18\x02 \x01(\x03R\astoreUs\x12\x17\n" +
@@ -8711,7 +9192,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\rResizeRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12+\n" +
-	"\x06window\x18\x03 \x01(\v2\x13.forkyard.v1.WindowR\x06window\"\x97\x02\n" +
+	"\x06window\x18\x03 \x01(\v2\x13.forkyard.v1.WindowR\x06window\"\xb6\x02\n" +
 	"\vCommandInfo\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x12\n" +
@@ -8720,7 +9201,8 @@ const file_api_yard_proto_rawDesc = "" +
 	"\aworkdir\x18\x05 \x01(\tR\aworkdir\x12\x10\n" +
 	"\x03tag\x18\x06 \x01(\tR\x03tag\x12\x10\n" +
 	"\x03pty\x18\a \x01(\bR\x03pty\x12\x1d\n" +
-	"\tabandoned\x18\xb4\x01 \x01(\bR\tabandoned\x1a6\n" +
+	"\tabandoned\x18\xb4\x01 \x01(\bR\tabandoned\x12\x1d\n" +
+	"\tcontainer\x18\xfa\x01 \x01(\tR\tcontainer\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x01\n" +
@@ -8900,362 +9382,375 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 	return file_api_yard_proto_rawDescData
 }
 
-var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
+var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
-	(Sandbox_State)(0),              // 1: forkyard.v1.Sandbox.State
-	(Change_Kind)(0),                // 2: forkyard.v1.Change.Kind
-	(WriteArchiveRequest_Links)(0),  // 3: forkyard.v1.WriteArchiveRequest.Links
-	(*Empty)(nil),                   // 4: forkyard.v1.Empty
-	(*Failure)(nil),                 // 5: forkyard.v1.Failure
-	(*Saved)(nil),                   // 6: forkyard.v1.Saved
-	(*Salvage)(nil),                 // 7: forkyard.v1.Salvage
-	(*Timing)(nil),                  // 8: forkyard.v1.Timing
-	(*Limits)(nil),                  // 9: forkyard.v1.Limits
-	(*Network)(nil),                 // 10: forkyard.v1.Network
-	(*Spec)(nil),                    // 11: forkyard.v1.Spec
-	(*Restrictions)(nil),            // 12: forkyard.v1.Restrictions
-	(*Service)(nil),                 // 13: forkyard.v1.Service
-	(*Startup)(nil),                 // 14: forkyard.v1.Startup
-	(*Sandbox)(nil),                 // 15: forkyard.v1.Sandbox
-	(*Usage)(nil),                   // 16: forkyard.v1.Usage
-	(*Snapshot)(nil),                // 17: forkyard.v1.Snapshot
-	(*Image)(nil),                   // 18: forkyard.v1.Image
-	(*Target)(nil),                  // 19: forkyard.v1.Target
-	(*GetRequest)(nil),              // 20: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),             // 21: forkyard.v1.ForkRequest
-	(*Replaced)(nil),                // 22: forkyard.v1.Replaced
-	(*Silence)(nil),                 // 23: forkyard.v1.Silence
-	(*Graft)(nil),                   // 24: forkyard.v1.Graft
-	(*DeleteSnapshotsRequest)(nil),  // 25: forkyard.v1.DeleteSnapshotsRequest
-	(*DeleteSnapshotsResponse)(nil), // 26: forkyard.v1.DeleteSnapshotsResponse
-	(*RenewRunRequest)(nil),         // 27: forkyard.v1.RenewRunRequest
-	(*Renewal)(nil),                 // 28: forkyard.v1.Renewal
-	(*DeclareRestoreRequest)(nil),   // 29: forkyard.v1.DeclareRestoreRequest
-	(*AbandonForkRequest)(nil),      // 30: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),            // 31: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),             // 32: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),   // 33: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),   // 34: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),           // 35: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),            // 36: forkyard.v1.BatchRequest
-	(*Progress)(nil),                // 37: forkyard.v1.Progress
-	(*Outcome)(nil),                 // 38: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),     // 39: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),         // 40: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),             // 41: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),            // 42: forkyard.v1.DiffResponse
-	(*Change)(nil),                  // 43: forkyard.v1.Change
-	(*ImportImageRequest)(nil),      // 44: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),        // 45: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),       // 46: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),        // 47: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),       // 48: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 49: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),           // 50: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),          // 51: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),       // 52: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),      // 53: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),              // 54: forkyard.v1.HostStatus
-	(*Load)(nil),                    // 55: forkyard.v1.Load
-	(*EvictRequest)(nil),            // 56: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),            // 57: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),          // 58: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),         // 59: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),             // 60: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),            // 61: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),           // 62: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),             // 63: forkyard.v1.ExecRequest
-	(*Keep)(nil),                    // 64: forkyard.v1.Keep
-	(*Window)(nil),                  // 65: forkyard.v1.Window
-	(*ExecEvent)(nil),               // 66: forkyard.v1.ExecEvent
-	(*Started)(nil),                 // 67: forkyard.v1.Started
-	(*Exit)(nil),                    // 68: forkyard.v1.Exit
-	(*CommandLog)(nil),              // 69: forkyard.v1.CommandLog
-	(*PastLog)(nil),                 // 70: forkyard.v1.PastLog
-	(*PastLogs)(nil),                // 71: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 72: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 73: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 74: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 75: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 76: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 77: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 78: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 79: forkyard.v1.ListCommandsResponse
-	(*SavedCalls)(nil),              // 80: forkyard.v1.SavedCalls
-	(*ReadFileRequest)(nil),         // 81: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 82: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 83: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 84: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 85: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 86: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 87: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 88: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 89: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 90: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 91: forkyard.v1.DialResponse
-	nil,                             // 92: forkyard.v1.Spec.EnvEntry
-	nil,                             // 93: forkyard.v1.Spec.ServicesEntry
-	nil,                             // 94: forkyard.v1.Service.HeadersEntry
-	nil,                             // 95: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 96: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 97: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 98: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 99: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 100: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 101: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 102: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 103: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 104: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 105: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 106: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 107: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 108: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 109: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 110: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 111: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 112: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 113: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 114: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 115: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 116: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 117: google.protobuf.Timestamp
+	(Dependency_Condition)(0),       // 1: forkyard.v1.Dependency.Condition
+	(Sandbox_State)(0),              // 2: forkyard.v1.Sandbox.State
+	(Change_Kind)(0),                // 3: forkyard.v1.Change.Kind
+	(WriteArchiveRequest_Links)(0),  // 4: forkyard.v1.WriteArchiveRequest.Links
+	(*Empty)(nil),                   // 5: forkyard.v1.Empty
+	(*Failure)(nil),                 // 6: forkyard.v1.Failure
+	(*Saved)(nil),                   // 7: forkyard.v1.Saved
+	(*Salvage)(nil),                 // 8: forkyard.v1.Salvage
+	(*Timing)(nil),                  // 9: forkyard.v1.Timing
+	(*Limits)(nil),                  // 10: forkyard.v1.Limits
+	(*Network)(nil),                 // 11: forkyard.v1.Network
+	(*Spec)(nil),                    // 12: forkyard.v1.Spec
+	(*Container)(nil),               // 13: forkyard.v1.Container
+	(*Mount)(nil),                   // 14: forkyard.v1.Mount
+	(*HostEntry)(nil),               // 15: forkyard.v1.HostEntry
+	(*Dependency)(nil),              // 16: forkyard.v1.Dependency
+	(*Restrictions)(nil),            // 17: forkyard.v1.Restrictions
+	(*Service)(nil),                 // 18: forkyard.v1.Service
+	(*Startup)(nil),                 // 19: forkyard.v1.Startup
+	(*Sandbox)(nil),                 // 20: forkyard.v1.Sandbox
+	(*Usage)(nil),                   // 21: forkyard.v1.Usage
+	(*Snapshot)(nil),                // 22: forkyard.v1.Snapshot
+	(*Image)(nil),                   // 23: forkyard.v1.Image
+	(*Target)(nil),                  // 24: forkyard.v1.Target
+	(*GetRequest)(nil),              // 25: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),             // 26: forkyard.v1.ForkRequest
+	(*Replaced)(nil),                // 27: forkyard.v1.Replaced
+	(*Silence)(nil),                 // 28: forkyard.v1.Silence
+	(*Graft)(nil),                   // 29: forkyard.v1.Graft
+	(*DeleteSnapshotsRequest)(nil),  // 30: forkyard.v1.DeleteSnapshotsRequest
+	(*DeleteSnapshotsResponse)(nil), // 31: forkyard.v1.DeleteSnapshotsResponse
+	(*RenewRunRequest)(nil),         // 32: forkyard.v1.RenewRunRequest
+	(*Renewal)(nil),                 // 33: forkyard.v1.Renewal
+	(*DeclareRestoreRequest)(nil),   // 34: forkyard.v1.DeclareRestoreRequest
+	(*AbandonForkRequest)(nil),      // 35: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 36: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 37: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 38: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 39: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 40: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 41: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 42: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 43: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 44: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 45: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 46: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 47: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 48: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 49: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 50: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 51: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 52: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 53: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 54: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 55: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 56: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 57: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 58: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 59: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 60: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 61: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 62: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 63: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 64: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 65: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 66: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 67: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 68: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 69: forkyard.v1.Keep
+	(*Window)(nil),                  // 70: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 71: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 72: forkyard.v1.Started
+	(*Exit)(nil),                    // 73: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 74: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 75: forkyard.v1.PastLog
+	(*PastLogs)(nil),                // 76: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 77: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 78: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 79: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 80: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 81: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 82: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 83: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 84: forkyard.v1.ListCommandsResponse
+	(*SavedCalls)(nil),              // 85: forkyard.v1.SavedCalls
+	(*ReadFileRequest)(nil),         // 86: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 87: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 88: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 89: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 90: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 91: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 92: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 93: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 94: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 95: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 96: forkyard.v1.DialResponse
+	nil,                             // 97: forkyard.v1.Spec.EnvEntry
+	nil,                             // 98: forkyard.v1.Spec.ServicesEntry
+	nil,                             // 99: forkyard.v1.Container.EnvEntry
+	nil,                             // 100: forkyard.v1.Service.HeadersEntry
+	nil,                             // 101: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 102: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 103: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 104: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 105: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 106: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 107: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 108: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 109: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 110: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 111: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 112: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 113: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 114: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 115: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 116: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 117: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 118: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 119: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 120: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 121: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 122: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 123: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	116, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
-	6,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
-	7,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	68,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
-	5,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	117, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
-	9,   // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
-	10,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	92,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	14,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	93,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	116, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
-	12,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
-	94,  // 14: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
-	1,   // 15: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	11,  // 16: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	95,  // 17: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	6,   // 18: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	117, // 19: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	117, // 20: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	16,  // 21: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	116, // 22: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	11,  // 23: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	96,  // 24: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	117, // 25: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	117, // 26: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	8,   // 27: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	11,  // 28: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	117, // 29: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	18,  // 30: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
-	22,  // 31: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
-	11,  // 32: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	97,  // 33: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	116, // 34: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	116, // 35: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	24,  // 36: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	98,  // 37: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
-	18,  // 38: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	99,  // 39: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	116, // 40: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	116, // 41: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	28,  // 42: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	117, // 43: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	117, // 44: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	117, // 45: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	15,  // 46: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	8,   // 47: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	100, // 48: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	15,  // 49: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	17,  // 50: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	19,  // 51: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	116, // 52: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	10,  // 53: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	101, // 54: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	102, // 55: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	116, // 56: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	116, // 57: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	103, // 58: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	104, // 59: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	38,  // 60: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	5,   // 61: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	8,   // 62: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	19,  // 63: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	105, // 64: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	116, // 65: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	19,  // 66: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	106, // 67: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
-	43,  // 68: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	2,   // 69: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	11,  // 70: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	107, // 71: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	10,  // 72: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	18,  // 73: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
-	18,  // 74: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	54,  // 75: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	108, // 76: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	109, // 77: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	55,  // 78: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	73,  // 79: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
-	19,  // 80: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	110, // 81: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	116, // 82: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	65,  // 83: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	111, // 84: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	64,  // 85: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	67,  // 86: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	68,  // 87: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	73,  // 88: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	17,  // 89: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	8,   // 90: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	73,  // 91: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	72,  // 92: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	112, // 93: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	117, // 94: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	69,  // 95: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	70,  // 96: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	117, // 97: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	68,  // 98: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	19,  // 99: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	19,  // 100: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	19,  // 101: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	19,  // 102: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	65,  // 103: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	113, // 104: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	78,  // 105: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	78,  // 106: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	80,  // 107: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
-	19,  // 108: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	19,  // 109: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	114, // 110: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	19,  // 111: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	3,   // 112: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	19,  // 113: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	19,  // 114: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	117, // 115: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	115, // 116: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	87,  // 117: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	87,  // 118: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	19,  // 119: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	13,  // 120: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	13,  // 121: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	21,  // 122: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	30,  // 123: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	4,   // 124: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
-	20,  // 125: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	32,  // 126: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	35,  // 127: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	36,  // 128: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	36,  // 129: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
-	36,  // 130: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	36,  // 131: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	36,  // 132: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	39,  // 133: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	40,  // 134: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	20,  // 135: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	32,  // 136: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	20,  // 137: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	25,  // 138: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	41,  // 139: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	20,  // 140: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	32,  // 141: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	27,  // 142: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	20,  // 143: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	44,  // 144: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	45,  // 145: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	46,  // 146: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	47,  // 147: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	20,  // 148: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	48,  // 149: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	20,  // 150: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	50,  // 151: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	56,  // 152: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	57,  // 153: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	20,  // 154: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	58,  // 155: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	60,  // 156: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	29,  // 157: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	52,  // 158: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	63,  // 159: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	74,  // 160: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	75,  // 161: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	76,  // 162: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	77,  // 163: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	19,  // 164: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	81,  // 165: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	83,  // 166: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	84,  // 167: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	85,  // 168: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	85,  // 169: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	85,  // 170: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	85,  // 171: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	85,  // 172: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	86,  // 173: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	90,  // 174: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	31,  // 175: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	4,   // 176: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	23,  // 177: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
-	15,  // 178: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	33,  // 179: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	15,  // 180: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	37,  // 181: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	37,  // 182: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
-	37,  // 183: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	37,  // 184: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	37,  // 185: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	17,  // 186: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	15,  // 187: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	17,  // 188: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	34,  // 189: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	4,   // 190: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	26,  // 191: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	42,  // 192: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	69,  // 193: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	71,  // 194: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	28,  // 195: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	4,   // 196: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	18,  // 197: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	18,  // 198: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	18,  // 199: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	18,  // 200: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	18,  // 201: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	49,  // 202: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	4,   // 203: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	51,  // 204: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	4,   // 205: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	37,  // 206: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	4,   // 207: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	59,  // 208: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	61,  // 209: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	4,   // 210: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	53,  // 211: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	66,  // 212: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	66,  // 213: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	62,  // 214: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	62,  // 215: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	62,  // 216: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	79,  // 217: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	82,  // 218: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	62,  // 219: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	62,  // 220: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	82,  // 221: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	88,  // 222: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	89,  // 223: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	62,  // 224: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	62,  // 225: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	62,  // 226: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	91,  // 227: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	175, // [175:228] is the sub-list for method output_type
-	122, // [122:175] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	122, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	7,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
+	8,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
+	73,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	6,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
+	123, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	10,  // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
+	11,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
+	97,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	19,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	98,  // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	122, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	17,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
+	13,  // 14: forkyard.v1.Spec.containers:type_name -> forkyard.v1.Container
+	99,  // 15: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
+	14,  // 16: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
+	15,  // 17: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
+	19,  // 18: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
+	16,  // 19: forkyard.v1.Container.depends_on:type_name -> forkyard.v1.Dependency
+	1,   // 20: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
+	100, // 21: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	2,   // 22: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	12,  // 23: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	101, // 24: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	7,   // 25: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	123, // 26: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	123, // 27: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	21,  // 28: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	122, // 29: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	12,  // 30: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	102, // 31: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	123, // 32: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	123, // 33: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	9,   // 34: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	12,  // 35: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	123, // 36: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	23,  // 37: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
+	27,  // 38: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
+	12,  // 39: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	103, // 40: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	122, // 41: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	122, // 42: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	29,  // 43: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	104, // 44: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	23,  // 45: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
+	105, // 46: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	122, // 47: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	122, // 48: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	33,  // 49: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	123, // 50: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	123, // 51: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	123, // 52: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	20,  // 53: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	9,   // 54: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	106, // 55: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	20,  // 56: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	22,  // 57: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	24,  // 58: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	122, // 59: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	11,  // 60: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	107, // 61: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	108, // 62: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	122, // 63: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	122, // 64: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	109, // 65: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	110, // 66: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	43,  // 67: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	6,   // 68: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	9,   // 69: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	24,  // 70: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	111, // 71: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	122, // 72: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	24,  // 73: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	112, // 74: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	48,  // 75: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	3,   // 76: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	12,  // 77: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	113, // 78: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	11,  // 79: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	23,  // 80: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
+	23,  // 81: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	59,  // 82: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	114, // 83: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	115, // 84: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	60,  // 85: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	78,  // 86: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	24,  // 87: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	116, // 88: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	122, // 89: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	70,  // 90: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	117, // 91: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	69,  // 92: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	72,  // 93: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	73,  // 94: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	78,  // 95: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	22,  // 96: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	9,   // 97: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	78,  // 98: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	77,  // 99: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	118, // 100: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	123, // 101: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	74,  // 102: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	75,  // 103: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	123, // 104: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	73,  // 105: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	24,  // 106: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	24,  // 107: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	24,  // 108: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	24,  // 109: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	70,  // 110: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	119, // 111: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	83,  // 112: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	83,  // 113: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	85,  // 114: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
+	24,  // 115: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	24,  // 116: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	120, // 117: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	24,  // 118: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	4,   // 119: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	24,  // 120: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	24,  // 121: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	123, // 122: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	121, // 123: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	92,  // 124: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	92,  // 125: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	24,  // 126: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	18,  // 127: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	18,  // 128: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	26,  // 129: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	35,  // 130: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	5,   // 131: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
+	25,  // 132: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	37,  // 133: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	40,  // 134: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	41,  // 135: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	41,  // 136: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	41,  // 137: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	41,  // 138: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	41,  // 139: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	44,  // 140: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	45,  // 141: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	25,  // 142: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	37,  // 143: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	25,  // 144: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	30,  // 145: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	46,  // 146: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	25,  // 147: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	37,  // 148: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	32,  // 149: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	25,  // 150: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	49,  // 151: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	50,  // 152: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	51,  // 153: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	52,  // 154: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	25,  // 155: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	53,  // 156: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	25,  // 157: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	55,  // 158: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	61,  // 159: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	62,  // 160: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	25,  // 161: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	63,  // 162: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	65,  // 163: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	34,  // 164: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	57,  // 165: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	68,  // 166: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	79,  // 167: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	80,  // 168: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	81,  // 169: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	82,  // 170: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	24,  // 171: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	86,  // 172: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	88,  // 173: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	89,  // 174: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	90,  // 175: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	90,  // 176: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	90,  // 177: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	90,  // 178: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	90,  // 179: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	91,  // 180: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	95,  // 181: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	36,  // 182: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	5,   // 183: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	28,  // 184: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	20,  // 185: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	38,  // 186: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	20,  // 187: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	42,  // 188: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	42,  // 189: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	42,  // 190: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	42,  // 191: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	42,  // 192: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	22,  // 193: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	20,  // 194: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	22,  // 195: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	39,  // 196: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	5,   // 197: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	31,  // 198: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	47,  // 199: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	74,  // 200: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	76,  // 201: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	33,  // 202: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	5,   // 203: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	23,  // 204: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	23,  // 205: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	23,  // 206: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	23,  // 207: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	23,  // 208: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	54,  // 209: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	5,   // 210: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	56,  // 211: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	5,   // 212: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	42,  // 213: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	5,   // 214: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	64,  // 215: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	66,  // 216: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	5,   // 217: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	58,  // 218: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	71,  // 219: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	71,  // 220: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	67,  // 221: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	67,  // 222: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	67,  // 223: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	84,  // 224: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	87,  // 225: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	67,  // 226: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	67,  // 227: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	87,  // 228: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	93,  // 229: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	94,  // 230: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	67,  // 231: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	67,  // 232: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	67,  // 233: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	96,  // 234: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	182, // [182:235] is the sub-list for method output_type
+	129, // [129:182] is the sub-list for method input_type
+	129, // [129:129] is the sub-list for extension type_name
+	129, // [129:129] is the sub-list for extension extendee
+	0,   // [0:129] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -9264,33 +9759,33 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[17].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[21].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 		(*ForkRequest_Replaces)(nil),
 	}
-	file_api_yard_proto_msgTypes[20].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[24].OneofWrappers = []any{
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[59].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[62].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[62].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[66].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
-	file_api_yard_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[68].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[73].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   112,
+			NumEnums:      5,
+			NumMessages:   117,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -47,6 +47,9 @@ func checkTarget(target *api.Target) error {
 	if target == nil {
 		return invalid("the call names no sandbox")
 	}
+	if target.Container != "" {
+		return invalid("the sandbox has no container %.80q", target.Container)
+	}
 	return cmp.Or(checkKey(target.Key), checkID("sandbox", target.Sandbox))
 }
 

@@ -66,6 +66,9 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 	if req.Spec.GetRestrictions() != nil && g.ledger.Level() < level.Four {
 		return nil, invalid("dropping a capability, or no-new-privileges, needs `forkyard raise-level`")
 	}
+	if len(req.Spec.GetContainers()) > 0 {
+		return nil, invalid("a sandbox cannot have several containers")
+	}
 	if req.GetReplaces() != nil {
 		if err := (replacement{g, req}).check(); err != nil {
 			return nil, err

@@ -73,6 +73,9 @@ func (rt *Runtime) open(ctx context.Context, root snapshot.Root) (manifest *snap
 
 func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
 	defer phase.Enter(ctx, phase.Restore)()
+	if len(opts.Spec.GetContainers()) > 0 {
+		return nil, api.Errorf(api.Incompatible, "this host cannot run several containers in one sandbox")
+	}
 	opened := phase.Enter(ctx, phase.Fetch)
 	manifest, done, err := rt.open(ctx, root)
 	defer done()
