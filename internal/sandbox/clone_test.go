@@ -2,10 +2,13 @@ package sandbox
 
 import (
 	_ "embed"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -81,6 +84,36 @@ func TestAClonedFileIsLikeAnyOther(t *testing.T) {
 				b = b.move(y)
 			}
 		}
+	}
+}
+
+// CF-1. The originals go with lazyfs, so a salvage can read none of their blocks through the image.
+func TestASalvageNeedsNoOriginalOfAClone(t *testing.T) {
+	y := newYard(t)
+	parent := y.create(t, nil)
+	check(t, parent.Files().WriteFile(t.Context(), &api.WriteFileRequest{Path: "/scribble.py", Data: scribbleScript}))
+	parent.sh("head -c 12000123 /dev/urandom >/large")
+	root := parent.snapshot()
+	for _, change := range []string{
+		"fallocate -i -o 1M -l 8K /large",
+		"fallocate -c -o 0 -l 4K /large; truncate -s +9999 /large",
+		"fallocate -c -o 0 -l 11700K /large",
+		"python3 /scribble.py /large 1; fallocate -i -o 4K -l 4K /large",
+	} {
+		b := y.start(t, root, Options{Child: true})
+		b.sh(change)
+		want := b.sh("md5sum </large")
+		b.Disks.WriteBack()
+		layer, remains, err := b.Disks.main.Remains()
+		check(t, err)
+		sink := y.env.Scratch.NewWriter()
+		tree, _, err := y.disks.CaptureRemains(t.Context(), layer, remains, b.Disks.tree, sink, func(uint64) (func(), error) { return func() {}, nil })
+		check(t, errors.Join(err, unix.Close(layer)))
+		salvaged, err := snapshot.Write(t.Context(), sink, &snapshot.Manifest{Files: tree})
+		check(t, err)
+		y.env.Scratch.Retain(salvaged.Packs)
+		check(t, sink.Close())
+		equal(t, y.start(t, salvaged, Options{Child: true}).sh("md5sum </large"), want)
 	}
 }
 

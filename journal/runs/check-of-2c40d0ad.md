@@ -13,7 +13,7 @@ The machine had a load of 80 to 270 from other work, so times are only bounds. T
 | 5157edae replaced `test/e2e/hold_test.go`, and so deleted two tests. | Restored by dbe8ccf4. |
 | A keyed command that the save has runs again if it is repeated in the new sandbox. | The manual now says that keys stay behind. |
 | A replay lets a later call overtake a cancelled command. | Open: [CF-2](../bugs/replay-overtakes-a-cancelled-command.md) |
-| A clone with an inserted or collapsed range prevents a salvage. | Open: [CF-1](../bugs/salvage-of-a-shifted-clone.md) |
+| A clone with an inserted or collapsed range prevents a salvage. | Fixed since: [CF-1](../bugs/salvage-of-a-shifted-clone.md) |
 
 ## Files and memory
 No wrong byte was found.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -163,10 +164,47 @@ func (d *Disk) openOriginal(file int, size int64) (int, error) {
 // A cloned is what an upper file still has of an original.
 type cloned struct {
 	original snapshot.Blob
-	ranges   []snapshot.Range // in order
+	// ranges are where they were in the original, and moved are not. Both are in order.
+	ranges []snapshot.Range
+	moved  []images.Moved
 }
 
-// outside returns the parts of a range that are not the original's.
+func (c cloned) isEmpty() bool { return c.ranges == nil && c.moved == nil }
+
+// read fills data from the file, but takes what has moved from the original's chunks. A salvage could not read that through the image.
+func (c cloned) read(ctx context.Context, chunks snapshot.Reader, file int, data []byte, offset int64) error {
+	end := offset + int64(len(data))
+	readOwn := func(until int64) error {
+		if until == offset {
+			return nil
+		}
+		n, err := unix.Pread(file, data[:until-offset], offset)
+		if err == nil && int64(n) != until-offset {
+			return errChanged
+		}
+		data, offset = data[until-offset:], until
+		return err
+	}
+	first := sort.Search(len(c.moved), func(i int) bool { return c.moved[i].Offset+c.moved[i].Length > offset })
+	for _, m := range c.moved[first:] {
+		if m.Offset >= end {
+			break
+		}
+		if err := readOwn(max(m.Offset, offset)); err != nil {
+			return err
+		}
+		part := data[:min(m.Offset+m.Length, end)-offset]
+		n, err := c.original.ReadAt(ctx, chunks, part, m.From+offset-m.Offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		clear(part[n:]) // the rest of the original's last block
+		data, offset = data[len(part):], offset+int64(len(part))
+	}
+	return readOwn(end)
+}
+
+// outside returns the parts of a range that are not in ranges.
 func (c cloned) outside(start, end int64) (parts []snapshot.Range) {
 	first := sort.Search(len(c.ranges), func(i int) bool { return c.ranges[i].End() > start })
 	for _, r := range c.ranges[first:] {
@@ -207,6 +245,7 @@ func (u *upper) findCloned(file int, size int64) (c cloned, err error) {
 	if err := c.original.Unmarshal(unchanged.Note); err != nil {
 		return c, err
 	}
+	c.moved = unchanged.Moved
 	for _, e := range unchanged.Extents {
 		r := snapshot.Range{Offset: e.Offset, Length: min(e.Length, size-e.Offset)}
 		if n := len(c.ranges) - 1; n >= 0 && c.ranges[n].End() == r.Offset {

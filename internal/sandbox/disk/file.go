@@ -156,10 +156,8 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob, shared cl
 	copyPiece := func(off, n int64) error {
 		buf := pieces.Get().(*[pieceSize]byte)
 		defer pieces.Put(buf)
-		if got, err := unix.Pread(fd, buf[:n], off); err != nil {
+		if err := shared.read(c.ctx, c.pool.config.Chunks, fd, buf[:n], off); err != nil {
 			return err
-		} else if int64(got) != n {
-			return errChanged
 		}
 		return write(c.ctx, off, buf[:n])
 	}
@@ -171,7 +169,7 @@ func (c *capture) readContents(fd int, size int64, base snapshot.Blob, shared cl
 		return editor.Finish(c.ctx)
 	}
 
-	if shared.ranges != nil {
+	if !shared.isEmpty() {
 		_ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) // or else it only reads ahead into the original
 	}
 	for _, r := range shared.ranges {

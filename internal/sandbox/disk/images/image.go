@@ -182,13 +182,18 @@ func (im *image) noteOverwritten(start, end int64) {
 	}
 }
 
-// Unchanged is what a file still has of one original, at the same offsets.
+// Unchanged is what a file still has of one original.
 type Unchanged struct {
 	// Note came with the original. It is nil if the file has nothing of any.
 	Note []byte
-	// Extents are in the order of those that were asked about.
+	// Extents are at the same offsets as in the original, and Moved at others, as after FALLOC_FL_INSERT_RANGE.
+	// Both are in the order of the extents that were asked about.
 	Extents []Extent
+	Moved   []Moved
 }
+
+// Moved says that Length bytes at Offset in a file are those at From in its original.
+type Moved struct{ Offset, From, Length int64 }
 
 // unchanged takes the extents of a file. It may leave out some that are unchanged.
 func (im *image) unchanged(extents []Extent) (u Unchanged) {
@@ -196,10 +201,16 @@ func (im *image) unchanged(extents []Extent) (u Unchanged) {
 	var from *original
 	for _, e := range extents {
 		for _, part := range im.parts(e.At, e.end()) {
-			if part.from == nil || from != nil && part.from != from || part.Offset-part.At != e.Offset-e.At {
+			if part.from == nil || from != nil && part.from != from {
 				continue
 			}
-			if from, u.Note, u.Extents = part.from, part.from.note, append(u.Extents, part.Extent); len(u.Extents) == most {
+			from, u.Note = part.from, part.from.note
+			if offset := e.Offset + part.At - e.At; offset == part.Offset {
+				u.Extents = append(u.Extents, part.Extent)
+			} else {
+				u.Moved = append(u.Moved, Moved{Offset: offset, From: part.Offset, Length: part.Length})
+			}
+			if len(u.Extents)+len(u.Moved) == most {
 				return u
 			}
 		}
