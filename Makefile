@@ -156,7 +156,7 @@ model:
 	test/model/check.sh
 	test/model/simulate.sh
 
-RIGS := scripts/rig.py scripts/host_rig.py scripts/where.py $(wildcard scripts/slice*.py) $(wildcard scripts/fleet*.py) deploy/sample.py
+RIGS := examples/train.py scripts/rig.py scripts/host_rig.py scripts/where.py $(wildcard scripts/slice*.py) $(wildcard scripts/fleet*.py) deploy/sample.py
 lint: linter venv
 	golangci-lint run
 	cd sdk/python && $(VENV)/bin/ruff check && $(VENV)/bin/ruff format --check && $(VENV)/bin/mypy
