@@ -140,6 +140,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Grading is strict by default](strict-grading.md)
 - [The command log is part of a sandbox's state](command-log.md)
 - [Images by reference](images-by-reference.md); [a cloud's store and etcd](cloud-services.md)
+- [The manual, in the field's words](manual.md)
 
 **Wrong answers and losses, by their causes**
 - [Stubs at `exec`](stubs-at-exec.md), and [an attempt to hide a copy's `ctime`](hidden-ctimes.md)

@@ -152,7 +152,7 @@ Each has a file in [journal/](bugs/README.md) with its cost; what is still open 
 - A command whose output is still open when its first process ends is read on: `server &` with no redirection takes 0.5 to 2 s longer, and a filter such as `tee` is waited for up to a minute.
 - A timeout kills the command's whole session, and always ends the call.
 - A fence cuts no system call short. A fence, park or pause that resets an outside connection interrupts the running commands.
-- [New causes of `Interrupted`](../docs/promises.md#time-that-commands-lose): a fault that a background job could have noticed, for the next command, also in forks; short stalls that add up; a program's timer that falls due during a slow store;
+- [New causes of `Interrupted`](../docs/lost-time.md): a fault that a background job could have noticed, for the next command, also in forks; short stalls that add up; a program's timer that falls due during a slow store;
   a time on the wall clock that a command was waiting for, if a pause passes it; a host's disk that fails or stalls; a fork that the host's limit on threads refuses; two minutes' wait for a sandbox that is held for room; and a file that has changed when a cut read carries on.
 - A slow store, and the cores that a long job gives up, stop a command's deadline.
 - A sandbox whose init dies at its own memory limit is `OutOfMemory`, and no longer `SandboxLost`.
@@ -174,7 +174,7 @@ Each has a file in [journal/](bugs/README.md) with its cost; what is still open 
 
 **Limits**
 - `download` and `forkyard cp` write only beneath their destination. Downloading a directory no longer works on Windows.
-- Output, directories, imports, builds, E2B listings and callers with no key have [bounds for a whole host or gateway](../docs/security.md#limits). A Dockerfile has at most 1 MiB, and a request's headers 64 KiB.
+- Output, directories, imports, builds, E2B listings and callers with no key have [bounds for a whole host or gateway](../docs/limits.md). A Dockerfile has at most 1 MiB, and a request's headers 64 KiB.
 - Denied: `vmsplice`, `SO_ZEROCOPY`, `F_NOTIFY` with any event, and an `mremap` that grows a restored library's data past its file. If the host's `core_pattern` names a helper, a change of `RLIMIT_CORE` has no effect.
 - `Refused`: forks and snapshots above a third of etcd's quota, and updates and resumes above two thirds; new groups on a host where work has waited 4 s; and a resume where its open files do not fit.
 - `Invalid`: a damaged archive or configuration, a layout with several images, over 3,500 bytes of attributes and long path on an imported file, an ACL of `tar --acls` for a name that the tar does not define, and in Python a negative length or a mode of 0. A base with `ONBUILD` fails a build, as does an unclosed `${` through E2B.

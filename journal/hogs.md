@@ -31,7 +31,7 @@ but not to the daemon, the gateway or another host's sandbox, which are above or
 
 ## Chosen
 A sandbox whose CPU time, fading over 30 s, passes 4 s is a hog until it is under 3 s. Unless it is penned (below) it uses any idle core, and on a host that is flat out still gets about a ninth of one.
-It has its weight back for captures, cures and thaws, which have deadlines. [docs/security.md](../docs/security.md#neighbours) has the last measurements.
+It has its weight back for captures, cures and thaws, which have deadlines. [docs/security.md](runs/earlier-builds.md#neighbours) has the last measurements.
 
 ## Which offender does what
 On 32 cores, seven kinds of call still took over twice as long. The smoke profile overloads 8 cores by itself, so we timed a light load in its place: four loops that resume, park,

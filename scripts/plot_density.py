@@ -1,6 +1,6 @@
 """Plots the runs of `performance.sh density`. It needs matplotlib.
 
-plot_density.py [RUNS.jsonl OUT.svg]   by default, docs/density.svg from journal/runs/reports
+plot_density.py [RUNS.jsonl OUT.svg]   by default, journal/runs/density.svg from journal/runs/reports
 """
 
 import json
@@ -10,8 +10,8 @@ from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS = Path(__file__).parent.parent / "docs"
-REPORTS = DOCS.parent / "journal/runs/reports"
+RUNS = Path(__file__).parent.parent / "journal" / "runs"
+REPORTS = RUNS / "reports"
 ROLLOUTS_PER_TASK = 16
 
 
@@ -40,7 +40,7 @@ PANELS = [
 ]
 
 
-def main(source=REPORTS / "performance.jsonl", out=DOCS / "density.svg"):
+def main(source=REPORTS / "performance.jsonl", out=RUNS / "density.svg"):
     lines = [json.loads(line) for line in Path(source).read_text().splitlines()]
     runs = sorted((r for r in lines if r.get("admission")), key=lambda r: r["tasks"])
     floor = max((r for r in lines if "machine" in r), key=lambda r: r["tasks"])

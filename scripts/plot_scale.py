@@ -1,12 +1,12 @@
-"""Draws docs/scale.svg from journal/runs/reports. It needs matplotlib."""
+"""Draws journal/runs/scale.svg from journal/runs/reports. It needs matplotlib."""
 
 import json
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-DOCS = Path(__file__).parent.parent / "docs"
-REPORTS = DOCS.parent / "journal/runs/reports"
+RUNS = Path(__file__).parent.parent / "journal" / "runs"
+REPORTS = RUNS / "reports"
 # Runs of one series share a colour. The second run at 400 hosts is not whole, and is left out.
 SERIES = {
     "before the work on scale": [
@@ -111,7 +111,7 @@ def main():
         ncols=4,
         frameon=False,
     )
-    figure.savefig(DOCS / "scale.svg", metadata={"Date": None})
+    figure.savefig(RUNS / "scale.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":

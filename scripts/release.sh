@@ -24,7 +24,7 @@ root=$work/root
 install -Dm755 -t "$root/usr/bin" "$work/forkyard"
 install -Dm644 -t "$root/usr/lib/systemd/system" deploy/systemd/*.service
 install -Dm644 -t "$root/usr/lib/udev/rules.d" deploy/udev/*.rules
-install -Dm644 -t "$root/usr/share/doc/forkyard" CHANGELOG.md docs/{operations,failures}.md
+install -Dm644 -t "$root/usr/share/doc/forkyard" CHANGELOG.md docs/*.md
 install -Dm600 -t "$root/etc/forkyard" deploy/debian/env
 install -Dm755 -t "$root/DEBIAN" deploy/debian/{postinst,prerm}
 install -d "$root/usr/share/bash-completion/completions"

@@ -108,7 +108,7 @@ func (c Config) checkListen() (exposed bool, err error) {
 	}
 	if !at.IP.IsLoopback() && !c.PlainHTTP {
 		return false, fmt.Errorf("%s can be reached from other machines, and the API key would cross the network in the clear: "+
-			"use a tunnel or a proxy with TLS, run the roles with --keys (docs/operations.md), or give --plain-http", c.Listen)
+			"use a tunnel or a proxy with TLS, run the roles with --keys (docs/deploy.md), or give --plain-http", c.Listen)
 	}
 	return !at.IP.IsLoopback(), nil
 }

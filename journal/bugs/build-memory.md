@@ -16,7 +16,7 @@ of long-name records; and `COPY --from` a stage whose `tar` wrote names of 1 MB.
 
 **Test.** `internal/builder/limits_test.go`, and the last two tests of `sdk/python/tests/test_gateway_memory.py`. All five failed without the fix.
 
-**Cost.** A Dockerfile of over 1 MiB is refused. Large builds may wait for each other, and are `Refused` if nothing moves for a minute. [The limits](../../docs/security.md#limits).
+**Cost.** A Dockerfile of over 1 MiB is refused. Large builds may wait for each other, and are `Refused` if nothing moves for a minute. [The limits](../../docs/limits.md).
 
 **Attempts to break it.** An independent review tried nested replacements, replacements through a default and through a continued line, 30,000 by 30,000 characters, and a
 here-document of 40,000 variables; memory held. They found that a script with 4,200 `$` was refused, which is mended. They also found that 30,000 `ARG` lines gave no answer in 25 s, as each word

@@ -39,7 +39,7 @@ A wrong guess on paper: the janitor could go on deleting all witnesses but the l
 **Cost.** With several endpoints, one small read after each pack. With one, the guard makes the same read as before, of another name, and one more for each round of saves that follows another within 0.2 s.
 A host deletes ten seconds' witnesses in one request, where it made one for each.
 
-**Limits** are in [the manual](../../docs/failures.md#what-no-check-can-tell). An endpoint that changes while all others are away answers as an ordinary failover would. A switch with no outage can also come between a pack and its commit, so no look can be late enough.
+**Limits** are in [the manual](../../docs/failures.md#what-the-checks-cannot-detect). An endpoint that changes while all others are away answers as an ordinary failover would. A switch with no outage can also come between a pack and its commit, so no look can be late enough.
 A replica that takes a write while the original is slow is found only if the original answers within 10 s; otherwise the original lacks that save's witness, and is refused.
 
 **Test.** `TestNoSaveIsAcknowledgedAtAnEndpointOfAnotherStore`, `TestNoSaveIsAcknowledgedAtALiveReplica`, `TestAJanitorPutsNoMarkAtAnEndpointOfAnotherStore` and `TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore`. Each failed without the fix. The check's own script was not kept, and so was not rerun.

@@ -36,3 +36,4 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [Checks of fa0a53cc, of the fixes that followed, and of the final code](check-of-fa0a53cc.md)
 - [A check of e987220d: lost time, admission, tickets and backups](check-of-e987220d.md)
 - [A check of 2c40d0ad: clones, recovery, holds and shapes](check-of-2c40d0ad.md)
+- [Figures and checks of earlier builds, from the manual](earlier-builds.md)

@@ -46,7 +46,7 @@ after grading, for want of machine time, and have five drivers' reports of six: 
 The tail of the group wait got worse. Three machines of the 100 had 31 of the 55 slowest groups; without them the p99 is 5.35 s. Placement did not
 then know a slow machine from a quick one. It does now, and a resume that its host refuses can go elsewhere.
 
-![Latency, throughput, and the load on etcd and the store, against the number of hosts](../../docs/scale.svg)
+![Latency, throughput, and the load on etcd and the store, against the number of hosts](scale.svg)
 
 | The first run at 400 hosts | Machines | CPU in the hold: mean (busiest) | in the pause | in the resume | Most memory |
 |---|---|---|---|---|---|

@@ -72,7 +72,7 @@ From f862bf1 to e69c215, the tails of resident and parked resumes fell to a thir
 on a busy machine. **Resuming everything became 6 to 21% slower,** and on A and B so did the tails of cold resumes and forks.
 
 ## Against sandboxes per host
-![Group wait, rollouts per core-hour, resuming and refusals against sandboxes per host](../../docs/density.svg)
+![Group wait, rollouts per core-hour, resuming and refusals against sandboxes per host](density.svg)
 
 `density e69c215 TASKS A`: one run of each size on one VM, with no probes, on Ceph in RAM with **one copy**, since three of 70 tasks do not fit. The bench's calls queue for room,
 so the script also asks the host for one more sandbox each second until the preemption, without queueing.

@@ -17,6 +17,10 @@ var (
 	made     = regexp.MustCompile(`^(\..+|dist|node_modules)$`)
 	// A mention is how a comment or a message names a page.
 	mention = regexp.MustCompile(`[ "(]((?:docs|journal)/[a-z0-9/-]+\.md)`)
+
+	section     = regexp.MustCompile(`\]\(([\w./-]*)#([\w-]+)\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
 )
 
 // references returns the paths that each page or source file refers to.
@@ -51,6 +55,38 @@ func TestEveryLinkLeadsToAFile(t *testing.T) {
 		for _, target := range targets {
 			if _, err := fs.Stat(checkout, target); err != nil {
 				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
+}
+
+// anchors returns the names that GitHub gives to a page's headings.
+func anchors(text []byte) (all []string) {
+	for _, match := range heading.FindAllSubmatch(text, -1) {
+		name := punctuation.ReplaceAllString(strings.ToLower(string(match[1])), "")
+		all = append(all, strings.ReplaceAll(name, " ", "-"))
+	}
+	return all
+}
+
+// The journal's own headings are left out, as its pages are not kept up to date.
+func TestEveryLinkToASectionOfTheManualLeadsToAHeading(t *testing.T) {
+	for name := range references(t) {
+		if path.Ext(name) != ".md" {
+			continue
+		}
+		text, err := fs.ReadFile(checkout, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range section.FindAllSubmatch(text, -1) {
+			target := name
+			if len(match[1]) > 0 {
+				target = path.Join(path.Dir(name), string(match[1]))
+			}
+			page, err := fs.ReadFile(checkout, target)
+			if err == nil && !strings.HasPrefix(target, "journal/") && !slices.Contains(anchors(page), string(match[2])) {
+				t.Errorf("%s: %s has no heading #%s", name, target, match[2])
 			}
 		}
 	}

@@ -32,7 +32,8 @@ func readDifferences(t *testing.T) (all differences) {
 		check(t, err)
 		return string(text)
 	}
-	known, documented := read("../../docs/known-issues.md"), strings.Join(strings.Fields(read("../../docs/process-state.md")), " ")
+	known := read("../../docs/known-issues.md") + read("../../docs/rare-issues.md")
+	documented := strings.Join(strings.Fields(read("../../docs/process-state.md")), " ")
 	var group difference
 	for line := range strings.Lines(read("testdata/differences.txt")) {
 		switch fields := strings.Fields(line); {
@@ -40,7 +41,7 @@ func readDifferences(t *testing.T) (all differences) {
 		case line[0] != '\t':
 			group = difference{bug: fields[0], always: fields[1] != "sometimes", reason: strings.Join(fields[2:], " ")}
 			if !strings.Contains(known, "| ["+group.bug+"](") {
-				t.Errorf("docs/known-issues.md does not have %s", group.bug)
+				t.Errorf("neither docs/known-issues.md nor docs/rare-issues.md has %s", group.bug)
 			}
 			if !strings.Contains(documented, group.reason) {
 				t.Errorf("docs/process-state.md does not say %q", group.reason)

@@ -32,7 +32,7 @@ const (
 	patience = 3 * time.Minute
 )
 
-// setUp follows docs/operations.md. Only the store differs: it is a directory, which the janitor must be let into.
+// setUp follows docs/deploy.md. Only the store differs: it is a directory, which the janitor must be let into.
 const setUp = `cd /etc/forkyard
 forkyard keygen /root/authority >/dev/null
 forkyard keygen issue /root/authority keys --role gateway,janitor,host --names guest

@@ -6,7 +6,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tick"
 )
 
-// These are all the thresholds of rule 9. docs/promises.md gives them in words, and journal/one-meter.md says why each is as it is.
+// These are all the thresholds of rule 9. docs/lost-time.md has the rules that a user meets, and journal/one-meter.md says why each is as it is.
 const (
 	// Interval is how often the host's parts, and the threads of each sandbox that has a command, are looked at.
 	Interval = tick.Interval
