@@ -274,7 +274,7 @@ func (f *roleFlags) openBoth(ctx context.Context, keys *wire.Keys) (*ledger.Ledg
 			return nil, nil, errors.Join(err, records.Close())
 		}
 	}
-	store = records.PartOf(store)
+	store = records.Guard.PartOf(store)
 	if err := blob.CheckLifecycle(ctx, store); errors.Is(err, blob.ErrLifecycle) {
 		return nil, nil, errors.Join(err, records.Close())
 	} else if err != nil {

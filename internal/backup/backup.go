@@ -110,7 +110,7 @@ func (b *backup) run(ctx context.Context) error {
 	}
 	// A store that has a later mark than etcd shows a restore (ledger.StoreMark). So the first role that starts on this
 	// backup declares one, even if the operator does not.
-	mark, err := b.records.GetStoreMark(ctx)
+	mark, err := b.records.Guard.GetStoreMark(ctx)
 	if err != nil {
 		return err
 	}

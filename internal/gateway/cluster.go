@@ -77,7 +77,7 @@ func (g *Gateway) Status(ctx context.Context, req *api.StatusRequest) (*api.Stat
 }
 
 func (g *Gateway) noteFullEtcd(res *api.StatusResponse) {
-	if full := g.ledger.CheckSpace(); full != nil {
+	if full := g.ledger.Space.CheckSpace(); full != nil {
 		res.Problems = append(res.Problems, full.Error())
 	}
 }
@@ -92,7 +92,7 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	if err != nil {
 		return nil, nil, err
 	}
-	storage, err := g.ledger.GetStorage(ctx)
+	storage, err := g.ledger.Accounts.GetStorage(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -100,7 +100,7 @@ func (g *Gateway) statusFromEtcd(ctx context.Context) (*api.StatusResponse, []le
 	if err != nil {
 		return nil, nil, err
 	}
-	mark, err := g.ledger.GetStoreMark(ctx)
+	mark, err := g.ledger.Guard.GetStoreMark(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -215,7 +215,7 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 		return err
 	}
 	newest, once := g.peer(hosts[len(hosts)-1]), ledger.Once("drain", req.Host, req.Key)
-	if first, err := g.ledger.AnswerOf(ctx, once); err != nil {
+	if first, err := g.ledger.Keys.AnswerOf(ctx, once); err != nil {
 		return err
 	} else if first != nil && first.Incarnation != string(newest.id) { // the host has started afresh since this call drained it
 		return out.Send(&api.Progress{})
@@ -231,7 +231,7 @@ func (g *Gateway) Drain(ctx context.Context, req *api.DrainRequest, out *connect
 	case present.Incarnation != "" && present.Incarnation != string(newest.id):
 		return api.Errorf(api.Unavailable, "host %s has started afresh", newest.name)
 	}
-	if _, err := g.ledger.Settle(ledger.WithWork(ctx), once, &api.Answer{Incarnation: string(newest.id)}); err != nil {
+	if _, err := g.ledger.Keys.Settle(ledger.WithWork(ctx), once, &api.Answer{Incarnation: string(newest.id)}); err != nil {
 		return err
 	}
 	if len(present.Ids) == 0 {

@@ -47,7 +47,7 @@ func (g *Gateway) readCluster(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lostAfter)
 	defer cancel()
 	asked := bootTime()
-	mark, err := g.ledger.GetStoreMark(ctx)
+	mark, err := g.ledger.Guard.GetStoreMark(ctx)
 	if wrong := errors.Is(err, ledger.ErrWrongCluster); wrong || err == nil {
 		g.wrongCluster.Store(wrong)
 	}

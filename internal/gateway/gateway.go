@@ -116,7 +116,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		g.contact.set(errUnfounded)
 	}
 	g.readCluster(ctx)
-	g.ledger.WatchSpace(ctx)
+	g.ledger.Space.WatchSpace(ctx)
 	g.ledger.WriteOnlyIf(g.stillness.check)
 	for _, key := range config.APIKeys {
 		g.keys[sha256.Sum256([]byte(key))] = true // looking a hash up leaks nothing by its timing

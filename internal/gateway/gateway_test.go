@@ -141,7 +141,7 @@ func (y *yard) commit(c ledger.Commit) {
 // save records s, with a root that nobody may read.
 func (y *yard) save(s *ledger.Snapshot) *client.Snapshot {
 	by := y.hosts["b"].self
-	id := pack.ID{Upload: must(y.ledger.OpenUpload(y.t.Context(), by))}
+	id := pack.ID{Upload: must(y.ledger.Uploads.OpenUpload(y.t.Context(), by))}
 	s.Root = snapshot.Root{Manifest: pack.Ref{Hash: chunk.Sum([]byte(s.ID)), Location: pack.Location{Pack: id, Length: 1}}, Packs: []pack.ID{id}}
 	y.commit(ledger.Commit{By: by, Upload: id.Upload, Put: []ledger.Record{s}})
 	return y.Snapshot(s.ID)

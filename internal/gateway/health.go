@@ -107,7 +107,7 @@ func (g *Gateway) Ready() error { return g.contact.spell.Load().check() }
 
 // Healthy fails while the gateway is not Ready, etcd takes no writes, or no janitor reaches the store.
 func (g *Gateway) Healthy() error {
-	if err := cmp.Or(g.Ready(), g.ledger.CheckQuota()); err != nil {
+	if err := cmp.Or(g.Ready(), g.ledger.Space.CheckQuota()); err != nil {
 		return err
 	}
 	if len(g.liveJanitors()) == 0 {

@@ -76,7 +76,7 @@ func (g *Gateway) NameImage(ctx context.Context, req *api.NameImageRequest) (*ap
 }
 
 func (g *Gateway) nameImage(ctx context.Context, req *api.NameImageRequest, once string) (*api.Image, error) {
-	if err := g.ledger.CheckSpace(); err != nil {
+	if err := g.ledger.Space.CheckSpace(); err != nil {
 		return nil, err
 	}
 	for {

@@ -29,10 +29,10 @@ func (g *Gateway) once(ctx context.Context, kind, subject, key string, repeat bo
 	}
 	if answer.GetFailure().GetKind() == api.Refused && !repeat { // its caller may ask again
 		var first *api.Answer
-		first, err = g.ledger.AnswerOf(ctx, name)
+		first, err = g.ledger.Keys.AnswerOf(ctx, name)
 		answer = cmp.Or(first, answer)
 	} else {
-		answer, err = g.ledger.Settle(ctx, name, answer)
+		answer, err = g.ledger.Keys.Settle(ctx, name, answer)
 	}
 	if err == nil && answer.GetFailure() != nil {
 		err = answer.Failure.Err()
@@ -88,7 +88,7 @@ func untilSpent(ctx context.Context, records *ledger.Ledger, once string, interv
 		defer cancel()
 		for sleep(ctx, interval) == nil {
 			asking, stop := context.WithTimeout(ctx, interval)
-			spent, err := records.Spent(asking, once)
+			spent, err := records.Keys.Spent(asking, once)
 			stop()
 			if spent || err != nil {
 				return

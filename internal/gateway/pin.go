@@ -63,10 +63,10 @@ func (g *Gateway) generationOf(ctx context.Context, target *api.Target) uint64 {
 		return 0
 	}
 	var first *api.Answer
-	if once := ledger.OnceFor("generation", target); g.ledger.CheckSpace() == nil {
-		first, err = g.ledger.Settle(ctx, once, &api.Answer{Generation: record.Generation})
+	if once := ledger.OnceFor("generation", target); g.ledger.Space.CheckSpace() == nil {
+		first, err = g.ledger.Keys.Settle(ctx, once, &api.Answer{Generation: record.Generation})
 	} else {
-		first, err = g.ledger.AnswerOf(ctx, once)
+		first, err = g.ledger.Keys.AnswerOf(ctx, once)
 	}
 	if err != nil {
 		return 0
@@ -93,7 +93,7 @@ func (g *Gateway) rollbackByID(ctx context.Context, p *peer, req *api.RollbackRe
 		if record.RolledBackBy(req.Target.Key) {
 			return p.host.Rollback(ctx, req)
 		}
-		pinned, err := g.ledger.AnswerOf(ctx, ledger.OnceFor("generation", req.Target))
+		pinned, err := g.ledger.Keys.AnswerOf(ctx, ledger.OnceFor("generation", req.Target))
 		if err != nil {
 			return nil, err
 		}

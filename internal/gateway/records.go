@@ -135,7 +135,7 @@ func (g *Gateway) renewAhead(ctx context.Context, record ledger.Sandbox, req *ap
 		return nil
 	}
 	once := ledger.OnceFor("update", req.Target)
-	if done, err := g.ledger.Spent(ctx, once); err != nil || done { // asked after the record was read, so no later update is undone
+	if done, err := g.ledger.Keys.Spent(ctx, once); err != nil || done { // asked after the record was read, so no later update is undone
 		return err
 	}
 	record.Update(&api.UpdateRequest{Ttl: req.Ttl})
@@ -160,7 +160,7 @@ func (g *Gateway) takeSnapshot(ctx context.Context, req *api.TakeSnapshotRequest
 		return nil, err
 	}
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
-	if full := g.ledger.CheckSpace(); full != nil {
+	if full := g.ledger.Space.CheckSpace(); full != nil {
 		earlier, err := g.GetSnapshot(ctx, &api.GetRequest{Id: ledger.DeriveID(req.Target.Sandbox, req.Target.Key)})
 		if api.KindOf(err) == api.NotFound {
 			err = full
@@ -244,7 +244,7 @@ func (g *Gateway) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.
 	req.Target.Key = cmp.Or(req.Target.Key, newKey())
 	// If the record cannot be read, asking the host says why.
 	if record, err := g.ledger.GetSandbox(ctx, req.Target.Sandbox); err == nil && !record.Destroyed && !record.RolledBackBy(req.Target.Key) {
-		if err := cmp.Or(g.ledger.CheckRewrite(record), g.checkDigests(ctx, req.Digests)); err != nil {
+		if err := cmp.Or(g.ledger.Space.CheckRewrite(record), g.checkDigests(ctx, req.Digests)); err != nil {
 			return nil, err
 		}
 	}

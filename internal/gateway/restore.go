@@ -16,7 +16,7 @@ func (g *Gateway) DeclareRestore(ctx context.Context, req *api.DeclareRestoreReq
 				return err
 			}
 		}
-		return g.ledger.DeclareRestore(ctx, once)
+		return g.ledger.Guard.DeclareRestore(ctx, once)
 	})
 }
 

@@ -30,7 +30,7 @@ func (g *Gateway) resumeRound(ctx context.Context, req *api.BatchRequest, record
 	s := g.sort(ctx, others, report)
 	// Live ones need only remember the key, which they do without if etcd has no room for that.
 	liveKey := req.Key
-	if live := slices.DeleteFunc(others, (*ledger.Sandbox).Paused); g.ledger.CheckRewrite(live...) != nil {
+	if live := slices.DeleteFunc(others, (*ledger.Sandbox).Paused); g.ledger.Space.CheckRewrite(live...) != nil {
 		liveKey = ""
 	}
 	var all errgroup.Group
@@ -127,7 +127,7 @@ func (g *Gateway) resumeOne(ctx context.Context, record *ledger.Sandbox) *api.Ou
 // resumeGroup may ask several hosts in turn. The ledger lets only one claim each sandbox.
 func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w wish, key string, recoverLost bool, deadline time.Time) (outcomes []*api.Outcome) {
 	ids := idsOf(records)
-	if err := g.ledger.CheckRewrite(records...); err != nil {
+	if err := g.ledger.Space.CheckRewrite(records...); err != nil {
 		return allFailed(ids, err)
 	}
 	w.count, w.parent, w.needs, w.packs = len(ids), records[0].Parent, records[0].Needs, ownPacks(records[0].Root)

@@ -276,7 +276,7 @@ func TestAnUploadEndsOnceAnotherAttemptIsAnswered(t *testing.T) {
 		if ctx.Err() != nil {
 			t.Fatal("a long upload has ended for its length")
 		}
-		must(0, records.Spend(ctx, "once", nil))
+		must(0, records.Keys.Spend(ctx, "once", nil))
 		time.Sleep(ticketLife + time.Second)
 		if ctx.Err() == nil {
 			t.Error("it goes on")

@@ -42,7 +42,7 @@ func TestALossThatEtcdRejectsEndsOnlyItsSandbox(t *testing.T) {
 	h.life, h.die = context.WithCancelCause(ctx)
 	h.self, err = records.Register(ctx, ledger.Member{Name: "a", Role: ledger.Host})
 	check(err)
-	upload, err := records.OpenUpload(ctx, h.self)
+	upload, err := records.Uploads.OpenUpload(ctx, h.self)
 	check(err)
 	id := pack.ID{Upload: upload}
 	image := &ledger.Image{Name: "base", Root: snapshot.Root{Manifest: pack.Ref{Location: pack.Location{Pack: id, Length: 1}}, Packs: []pack.ID{id}}}

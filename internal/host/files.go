@@ -161,7 +161,7 @@ func (h *Host) ImportImage(ctx context.Context, in *connect.ClientStream[api.Imp
 		}
 	}
 	if errors.Is(err, ledger.ErrRepeated) {
-		if first, _ := h.ledger.AnswerOf(ctx, once); first != nil { // or else the call is undecided
+		if first, _ := h.ledger.Keys.AnswerOf(ctx, once); first != nil { // or else the call is undecided
 			return first.Image, first.Failure.Err()
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // newImportUpload returns an upload for an image that lies in scratch, once the store has room for it.
 func (h *Host) newImportUpload(ctx context.Context) (*save.Upload, error) {
-	storage, err := h.ledger.GetStorage(ctx)
+	storage, err := h.ledger.Accounts.GetStorage(ctx)
 	switch {
 	case err != nil || storage.Capacity == 0:
 	case storage.Stored+h.written.Load() > 0:

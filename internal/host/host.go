@@ -300,7 +300,7 @@ func (h *Host) join(ctx context.Context) (err error) {
 	if err := h.ledger.ConfirmName(ctx, h.self, checked); err != nil {
 		return err
 	}
-	mark, err := h.ledger.GetStoreMark(ctx) // a later restore ends this incarnation
+	mark, err := h.ledger.Guard.GetStoreMark(ctx) // a later restore ends this incarnation
 	if err != nil {
 		return err
 	}

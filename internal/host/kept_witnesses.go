@@ -55,6 +55,6 @@ func (k *keptWitnesses) sweep(ctx context.Context, published ledger.Witness, sto
 // sweepWitnesses sends no request on an idle host.
 func (h *Host) sweepWitnesses() {
 	for sleep(h.life, probeInterval) {
-		h.witnesses.kept.sweep(h.life, h.ledger.PublishedWitness(), h.config.Store)
+		h.witnesses.kept.sweep(h.life, h.ledger.Guard.PublishedWitness(), h.config.Store)
 	}
 }

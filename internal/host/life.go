@@ -347,12 +347,12 @@ func (h *Host) Update(ctx context.Context, req *api.UpdateRequest) (*api.GuestRe
 		once := ledger.OnceFor("update", req.Target)
 		// Egress narrows before the commit and widens after it, so it is never wider than the record says.
 		if req.Network != nil {
-			if spent, err := h.ledger.Spent(ctx, once); err != nil {
+			if spent, err := h.ledger.Keys.Spent(ctx, once); err != nil {
 				return err
 			} else if spent {
 				return in.SetNetwork(h.life, b.record.Spec.GetNetwork())
 			}
-			if err := h.ledger.CheckRewrite(b.record); err != nil {
+			if err := h.ledger.Space.CheckRewrite(b.record); err != nil {
 				return err
 			}
 			if in.Sandbox != nil {

@@ -63,14 +63,14 @@ const foreignWitnessProblem = "its directory shows saves that etcd lacks. If etc
 func (h *Host) judgeKeptWitness(ctx context.Context) error {
 	own := &h.witnesses.own
 	name, age := h.keptWitness()
-	mark, err := h.ledger.GetStoreMark(ctx)
+	mark, err := h.ledger.Guard.GetStoreMark(ctx)
 	names := []string{name}
 	switch {
 	case err != nil:
 		return err
 	case !mark.Behind(names) || mark.Behind(nil):
 		own.disputed.Store(false)
-		return h.ledger.NoticeRestore(ctx, names)
+		return h.ledger.Guard.NoticeRestore(ctx, names)
 	case own.disputed.Load():
 		return h.takesNoWork(foreignWitnessProblem)
 	}
@@ -89,5 +89,5 @@ func (h *Host) judgeKeptWitness(ctx context.Context) error {
 		own.disputed.Store(true)
 		return h.takesNoWork(foreignWitnessProblem)
 	}
-	return h.ledger.NoticeRestore(ctx, names)
+	return h.ledger.Guard.NoticeRestore(ctx, names)
 }

@@ -45,7 +45,7 @@ func TestAKeptWitnessDeclaresOnlyALikelyRestore(t *testing.T) {
 			h, written := &Host{ledger: records, config: Config{Dir: t.TempDir()}}, time.Now().Add(-test.age)
 			err = errors.Join(err, os.WriteFile(h.witnessFile(), []byte(records.ClusterID()+" "+test.witness), 0o600), os.Chtimes(h.witnessFile(), written, written))
 			refusal := h.judgeKeptWitness(ctx)
-			if mark, readErr := records.GetStoreMark(ctx); errors.Join(err, readErr) != nil || mark.Restored != test.declares || (refusal != nil) != test.stops {
+			if mark, readErr := records.Guard.GetStoreMark(ctx); errors.Join(err, readErr) != nil || mark.Restored != test.declares || (refusal != nil) != test.stops {
 				t.Errorf("%+v: declared: %v; %v", test, mark.Restored, errors.Join(err, readErr, refusal))
 			}
 		})
@@ -53,7 +53,7 @@ func TestAKeptWitnessDeclaresOnlyALikelyRestore(t *testing.T) {
 }
 
 func runOne(t *testing.T, records *ledger.Ledger, on *ledger.Incarnation) {
-	upload, err := records.OpenUpload(t.Context(), on)
+	upload, err := records.Uploads.OpenUpload(t.Context(), on)
 	image := &ledger.Image{Name: "base"}
 	image.Root.Manifest.Pack, image.Root.Packs = pack.ID{Upload: upload}, []pack.ID{{Upload: upload}}
 	err = errors.Join(err, records.Commit(t.Context(), ledger.Commit{By: on, Upload: upload, Put: []ledger.Record{image}}))

@@ -100,7 +100,7 @@ func (h *Host) finishPauseLocked(s *stopped) {
 // endWave does once for a call what each of its groups would otherwise do.
 func (h *Host) endWave(ctx context.Context) {
 	if len(h.pausing) <= 1 {
-		go func() { _ = h.ledger.CloseLeftUploads(h.life, h.self) }() // or else a renewal does
+		go func() { _ = h.ledger.Uploads.CloseLeftUploads(h.life, h.self) }() // or else a renewal does
 	}
 	h.witnessSoon(ctx, h.witnesses.saved.Load())
 }

@@ -34,9 +34,9 @@ func (h *Host) proveStore(ctx context.Context) error {
 	}
 	defer h.proving.unlock()
 	if h.given.Lineage.Holds(warden.StoreProved) {
-		h.ledger.InheritProof()
+		h.ledger.Guard.InheritProof()
 	}
-	err := h.ledger.ProveStore(ctx, h.writer())
+	err := h.ledger.Guard.ProveStore(ctx, h.writer())
 	switch h.storeUnmarked.Store(errors.Is(err, ledger.ErrUnmarked)); {
 	case errors.Is(err, ledger.ErrStoreInUse):
 		h.witnesses.storeInUse.Store(true)
@@ -76,7 +76,7 @@ func (t *turn) unlock() { <-t.slot }
 func (h *Host) recheckStore() {
 	ctx, cancel := context.WithTimeout(h.life, recheckTimeout)
 	defer cancel()
-	before, err := h.ledger.GetStoreMark(ctx)
+	before, err := h.ledger.Guard.GetStoreMark(ctx)
 	if err != nil || before.Stored == 0 {
 		return
 	}
@@ -86,7 +86,7 @@ func (h *Host) recheckStore() {
 	}) {
 		return
 	}
-	if _, err := h.ledger.CheckMarks(ctx, h.config.Store); errors.Is(err, ledger.ErrWrongStore) {
+	if _, err := h.ledger.Guard.CheckMarks(ctx, h.config.Store); errors.Is(err, ledger.ErrWrongStore) {
 		h.noteWrongStore()
 	}
 }

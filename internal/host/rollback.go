@@ -45,7 +45,7 @@ func (h *Host) Rollback(ctx context.Context, req *api.RollbackRequest) (*api.Gue
 // generationMadeBy answers the repeat of a rollback. Whatever has happened since is still news to a caller that has a generation.
 func (h *Host) generationMadeBy(ctx context.Context, record *ledger.Sandbox, req *api.RollbackRequest) (uint64, error) {
 	target := req.Target
-	first, err := h.ledger.AnswerOf(ctx, ledger.OnceFor("rollback", target))
+	first, err := h.ledger.Keys.AnswerOf(ctx, ledger.OnceFor("rollback", target))
 	if to := first.GetSnapshot(); to != "" && to != req.Snapshot {
 		return 0, api.Errorf(api.AlreadyExists, "this key has rolled the sandbox back to another snapshot, %s", to)
 	}

@@ -29,7 +29,7 @@ func (h *Host) newPipeline() *save.Pipeline {
 type uploadLedger struct{ *Host }
 
 func (h uploadLedger) OpenUpload(ctx context.Context) (pack.UploadID, error) {
-	return h.ledger.OpenUpload(ctx, h.self)
+	return h.ledger.Uploads.OpenUpload(ctx, h.self)
 }
 
 func (h uploadLedger) CloseUpload(id pack.UploadID) {
@@ -37,7 +37,7 @@ func (h uploadLedger) CloseUpload(id pack.UploadID) {
 		h.self.CloseUploadLater(id)
 		return
 	}
-	go func() { _ = h.ledger.CloseUpload(h.life, h.self, id) }() // or else a renewal does
+	go func() { _ = h.ledger.Uploads.CloseUpload(h.life, h.self, id) }() // or else a renewal does
 }
 
 // keep caches a pack that has just been written, unless sandboxes are leaving in such numbers that it would only slow them.
@@ -63,7 +63,7 @@ func setSaved(record *ledger.Sandbox, name string, root snapshot.Root, needs str
 
 // snapshotRefusal returns nil while the store and etcd have room for a snapshot.
 func (h *Host) snapshotRefusal() error {
-	return cmp.Or(h.storageRefusal(), h.ledger.CheckSpace())
+	return cmp.Or(h.storageRefusal(), h.ledger.Space.CheckSpace())
 }
 
 // TakeSnapshot implements Host.

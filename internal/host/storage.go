@@ -123,10 +123,10 @@ func (h *Host) awaitReserved(ctx context.Context) error {
 func (h *Host) reserveStorage(unsaved, written uint64) bool {
 	ctx, cancel := context.WithTimeout(h.life, ledger.ShortTerm)
 	defer cancel()
-	err := h.ledger.Reserve(ctx, h.self, unsaved, written)
+	err := h.ledger.Accounts.Reserve(ctx, h.self, unsaved, written)
 	if errors.Is(err, ledger.ErrFull) {
 		used := uint64(math.MaxUint64) // in doubt no sandbox is to blame
-		if storage, err := h.ledger.GetStorage(ctx); err == nil {
+		if storage, err := h.ledger.Accounts.GetStorage(ctx); err == nil {
 			used = storage.Stored + storage.Reserved
 		}
 		h.governor.SetStoreUsed(used)

@@ -77,7 +77,7 @@ func (h *Host) checkStillStored(ctx context.Context, root snapshot.Root) error {
 	if !h.afterRestore.Load() {
 		return nil
 	}
-	if mark, err := h.ledger.GetStoreMark(ctx); err == nil && !mark.Restored {
+	if mark, err := h.ledger.Guard.GetStoreMark(ctx); err == nil && !mark.Restored {
 		h.afterRestore.Store(false)
 		h.stillStored.Clear()
 		return nil

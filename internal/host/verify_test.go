@@ -36,7 +36,7 @@ func TestAfterARestoreAPackThatIsMissingForAMomentIsNoDamage(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer records.Close()
-			if err := records.NoticeRestore(t.Context(), []string{ledger.StoreMarkName(9)}); err != nil {
+			if err := records.Guard.NoticeRestore(t.Context(), []string{ledger.StoreMarkName(9)}); err != nil {
 				t.Fatal(err)
 			}
 			h := &Host{ledger: records, config: Config{Store: forgetfulStore{until: time.Now().Add(lacks)}}}

@@ -167,7 +167,7 @@ func (h *Host) storeWitness(since int64) error {
 	}, func(ctx context.Context, next ledger.Witness, followsSave bool) error {
 		w.kept.add(next, followsSave && h.ledger.Level() >= level.Four)
 		if followsSave {
-			return h.ledger.StoreSavedWitness(ctx, h.writer(), next)
+			return h.ledger.Guard.StoreSavedWitness(ctx, h.writer(), next)
 		}
 		return h.writer().Put(ctx, next.Name(), nil)
 	})

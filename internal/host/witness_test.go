@@ -30,10 +30,10 @@ func TestARunningHostNoticesThatTheClusterHasLeftItsStore(t *testing.T) {
 	other, err := blob.Open(ctx, t.TempDir())
 	check(err)
 	for i, used := range []blob.Store{store, store, other, store} {
-		check(records.AcceptStore(ctx, used, func() (bool, error) { return true, nil }))
-		marks, err := records.CheckMarks(ctx, used)
+		check(records.Guard.AcceptStore(ctx, used, func() (bool, error) { return true, nil }))
+		marks, err := records.Guard.CheckMarks(ctx, used)
 		check(err)
-		_, err = records.MarkStore(ctx, used, marks)
+		_, err = records.Guard.MarkStore(ctx, used, marks)
 		check(err)
 		h.recheckStore()
 		if err := h.checkStore(ctx, ctx); (err == nil) != (used == store) {
@@ -76,20 +76,20 @@ func witnessing(t *testing.T, do func(t *testing.T, h *Host, store *stuckStore, 
 		h.self, err = records.Register(ctx, ledger.Member{Name: "a", Role: ledger.Host})
 		check(err)
 		for range 2 {
-			backup, err := records.GetStoreMark(ctx)
+			backup, err := records.Guard.GetStoreMark(ctx)
 			check(err)
 			_, rev, err := records.RaiseWitness(ctx, h.self) // as a claim does
 			check(err)
 			do(t, h, store, rev)
 			for range 2 {
-				h.witnesses.kept.sweep(ctx, records.PublishedWitness(), store)
+				h.witnesses.kept.sweep(ctx, records.Guard.PublishedWitness(), store)
 			}
 			names, err := blob.Names(ctx, dir, ledger.StoreMarkPrefix)
 			check(err)
 			if len(names) != 1 || !backup.Behind(names) || names[0] != *h.witnesses.own.latest.Load() {
 				t.Fatalf("the store has the witnesses %v", names)
 			}
-			now, err := records.GetStoreMark(ctx)
+			now, err := records.Guard.GetStoreMark(ctx)
 			if check(err); now.Behind(names) {
 				t.Fatalf("%v shows a restore, and there was none", names)
 			}
@@ -123,10 +123,10 @@ func TestALateWitnessIsPutUnderAnotherName(t *testing.T) {
 // OU-16. A resume's witness is stored between a save's commit and the moment at which its host notes that.
 func TestASaveThatAResumesWitnessCoversIsStillPublished(t *testing.T) {
 	witnessing(t, func(t *testing.T, h *Host, _ *stuckStore, rev int64) {
-		before, ctx := h.ledger.PublishedWitness(), t.Context()
+		before, ctx := h.ledger.Guard.PublishedWitness(), t.Context()
 		resumed := h.witness(ctx, rev)
 		h.witnesses.noteSave([]ledger.Record{&ledger.Image{Rev: rev}})
-		if err := errors.Join(resumed, h.witness(ctx, rev), h.ledger.Renew(ctx, h.self, nil)); err != nil || !before.Before(h.ledger.PublishedWitness()) {
+		if err := errors.Join(resumed, h.witness(ctx, rev), h.ledger.Renew(ctx, h.self, nil)); err != nil || !before.Before(h.ledger.Guard.PublishedWitness()) {
 			t.Fatalf("%v is still the published one: %v", before, err)
 		}
 	})

@@ -12,14 +12,14 @@ import (
 
 // offerCapacity is for a janitor that is starting. It replaces any capacity but a lower one of another that is still there.
 func (j *Janitor) offerCapacity(ctx context.Context) error {
-	set, by, err := j.ledger.GetCapacity(ctx)
+	set, by, err := j.ledger.Accounts.GetCapacity(ctx)
 	if err == nil {
 		err = j.members.Refresh(ctx)
 	}
 	if err != nil || set > 0 && !j.wantsLess(set) && by != j.config.Self.Name && j.isListed(by) {
 		return err
 	}
-	return j.ledger.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
+	return j.ledger.Accounts.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
 }
 
 func (j *Janitor) isListed(name string) bool {
@@ -37,7 +37,7 @@ const capacityOutlasts = 20 * time.Second
 func (j *Janitor) keepCapacity() func(context.Context) error {
 	backed := time.Now()
 	return func(ctx context.Context) error {
-		set, by, err := j.ledger.GetCapacity(ctx)
+		set, by, err := j.ledger.Accounts.GetCapacity(ctx)
 		if err != nil {
 			backed = time.Now()
 			return err
@@ -48,7 +48,7 @@ func (j *Janitor) keepCapacity() func(context.Context) error {
 			backed = time.Now()
 		}
 		if j.wantsLess(set) || orphaned && (j.config.Capacity > 0 || time.Since(backed) > capacityOutlasts) {
-			return j.ledger.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
+			return j.ledger.Accounts.SetCapacityAs(ctx, j.config.Capacity, j.config.Self.Name)
 		}
 		return nil
 	}

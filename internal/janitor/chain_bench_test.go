@@ -22,7 +22,7 @@ func BenchmarkDeepChain(b *testing.B) {
 	var heap snapshot.Blob
 	var tip ledger.Record = y.image
 	for i := range depth {
-		upload := must(y.ledger.OpenUpload(y.ctx, y.host))
+		upload := must(y.ledger.Uploads.OpenUpload(y.ctx, y.host))
 		uploader := pack.NewUploader(y.store, upload, nil)
 		editor := snapshot.Edit(reader, uploader, heap)
 		if i == 0 {

@@ -36,7 +36,7 @@ func (j *Janitor) repeat(ctx context.Context, c chore) error {
 		began, interval := time.Now(), c.interval
 		var err error
 		_, failing := j.failing.Load(c.name)
-		if failing || !c.onlyFirst || j.isFirst() || c.freesEtcd && j.ledger.CheckQuota() != nil {
+		if failing || !c.onlyFirst || j.isFirst() || c.freesEtcd && j.ledger.Space.CheckQuota() != nil {
 			err = c.do(ctx)
 		}
 		if refused && err == nil { // another janitor may have left it nothing to write
@@ -76,7 +76,7 @@ func (j *Janitor) awaitListed(ctx context.Context) {
 		self := j.self.Load()
 		return self != nil && s.ID == self.ID
 	}
-	for ctx.Err() == nil && !slices.ContainsFunc(j.members.Janitors(), isSelf) && j.ledger.CheckQuota() == nil {
+	for ctx.Err() == nil && !slices.ContainsFunc(j.members.Janitors(), isSelf) && j.ledger.Space.CheckQuota() == nil {
 		select {
 		case <-time.After(ledger.RenewInterval):
 		case <-ctx.Done():

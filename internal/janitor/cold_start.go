@@ -72,7 +72,7 @@ func (j *Janitor) checkNoColdStart(ctx context.Context) error {
 	if err := j.judgeStart(ctx); err != nil {
 		return err
 	}
-	m, err := j.ledger.GetStoreMark(ctx)
+	m, err := j.ledger.Guard.GetStoreMark(ctx)
 	if err != nil {
 		return err
 	}

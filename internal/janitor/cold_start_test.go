@@ -96,12 +96,12 @@ func TestAFreshCopyOfARunningClusterPutsNoMark(t *testing.T) {
 			// A host that starts in the copy asks for a mark.
 			asking, cancel := context.WithTimeout(ctx, 2*time.Minute)
 			defer cancel()
-			if drill.ledger.ProveStore(asking, store) == nil {
+			if drill.ledger.Guard.ProveStore(asking, store) == nil {
 				t.Error("the copy may save")
 			}
 			time.Sleep(2 * time.Minute)
 			must(original.Collect(ctx, nil))
-			if era := must(original.ledger.GetStoreMark(ctx)).Era(); era != 0 {
+			if era := must(original.ledger.Guard.GetStoreMark(ctx)).Era(); era != 0 {
 				t.Error("the real cluster has declared a restore")
 			}
 		})

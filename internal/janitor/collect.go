@@ -29,7 +29,7 @@ func (j *Janitor) measure(ctx context.Context) (packs listing, err error) {
 			return j.list(ctx)
 		}
 	}
-	err = j.ledger.Measure(ctx, func() (_ uint64, err error) {
+	err = j.ledger.Accounts.Measure(ctx, func() (_ uint64, err error) {
 		packs, err = j.list(ctx)
 		return packs.bytes(), err
 	})
@@ -59,7 +59,7 @@ func (j *Janitor) collect(ctx context.Context, res *api.CollectResponse) (left l
 // commit can ever refer to it again.
 func (j *Janitor) sweep(ctx context.Context, packs listing, res *api.CollectResponse) (deleted listing, err error) {
 	outer := ctx
-	first, err := j.ledger.GetStoreMark(ctx)
+	first, err := j.ledger.Guard.GetStoreMark(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (j *Janitor) stopWithoutEtcd(ctx context.Context, stop func(error)) {
 		case <-time.After(recheckInterval):
 		}
 		asking, cancel := context.WithTimeout(ctx, ledger.ShortTerm)
-		_, err := j.ledger.GetStoreMark(asking)
+		_, err := j.ledger.Guard.GetStoreMark(asking)
 		if cancel(); err != nil {
 			stop(api.Errorf(api.Unavailable, "the collection was ended, as etcd does not answer: %v", err))
 			return
@@ -212,7 +212,7 @@ func (j *Janitor) collectInBackground() func(context.Context) error {
 		if lately[turn%len(lately)] = now; j.config.Capacity > 0 || j.capped.Load() {
 			return nil
 		}
-		return j.ledger.Measure(ctx, func() (uint64, error) { return packs.bytes(), nil })
+		return j.ledger.Accounts.Measure(ctx, func() (uint64, error) { return packs.bytes(), nil })
 	})
 }
 

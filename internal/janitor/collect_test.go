@@ -141,7 +141,7 @@ func TestAJanitorWithTheWrongStoreNeitherMeasuresNorCollects(t *testing.T) {
 		y := newYard(t, etcd, store)
 		garbage := y.snapshot("garbage", y.image, map[string][]byte{"file": noise(1, 10<<10)})
 		y.settle()
-		stored := func() uint64 { return must(y.ledger.GetStorage(y.ctx)).Stored }
+		stored := func() uint64 { return must(y.ledger.Accounts.GetStorage(y.ctx)).Stored }
 		start := func(name string, store blob.Store) {
 			j := newJanitor(t, etcd, store)
 			j.config.Self.Name = name

@@ -202,7 +202,7 @@ func (c *compaction) step(ctx context.Context, w window) error {
 		if len(group) == 0 {
 			continue
 		}
-		upload, err := c.ledger.OpenUpload(ctx, c.self)
+		upload, err := c.ledger.Uploads.OpenUpload(ctx, c.self)
 		if err != nil {
 			return err
 		}
@@ -212,7 +212,7 @@ func (c *compaction) step(ctx context.Context, w window) error {
 		err = c.rewrite(ctx, rewriter, sink.Uploader, upload, group, records)
 		sink.Abort()
 		c.written, c.ever.bytes = c.written+uint64(sink.Bytes()), c.ever.bytes+uint64(sink.Bytes())
-		if err := errors.Join(err, c.ledger.CloseUpload(ctx, c.self, upload)); err != nil {
+		if err := errors.Join(err, c.ledger.Uploads.CloseUpload(ctx, c.self, upload)); err != nil {
 			return err
 		}
 	}

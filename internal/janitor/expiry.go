@@ -42,7 +42,7 @@ func (j *Janitor) noteRefusals(context.Context) error {
 	r, since := &j.refusals, time.Now().Add(-2*expiryInterval)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if j.ledger.Crowded() {
+	if j.ledger.Space.Crowded() {
 		r.waits.Add(since)
 	}
 	if j.storeInUse.Load() || j.stranded() && !slices.ContainsFunc(j.members.List(), reachesTheStore) {

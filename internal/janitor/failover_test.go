@@ -87,7 +87,7 @@ func (f *fleet) until(i int, state ledger.State) time.Duration {
 
 func TestDeadHostIsFencedInTime(t *testing.T) {
 	runFleet(t, 3, func(t *testing.T, f *fleet) {
-		must(f.truth.OpenUpload(t.Context(), f.hosts[0]))
+		must(f.truth.Uploads.OpenUpload(t.Context(), f.hosts[0]))
 		f.cut(true, 0)
 		marked := f.until(0, ledger.Dead)
 		waited := f.until(0, ledger.Fenced)

@@ -183,7 +183,7 @@ func paperRoot(upload pack.UploadID, n uint32, base snapshot.Root) snapshot.Root
 
 func (f *paperFleet) takeSnapshots() {
 	h := f.hosts[0]
-	upload := must(h.OpenUpload(f.ctx, h.inc))
+	upload := must(h.Uploads.OpenUpload(f.ctx, h.inc))
 	image := &ledger.Image{Name: "base", Root: paperRoot(upload, 50, snapshot.Root{})}
 	check(f.b, h.Commit(f.ctx, ledger.Commit{By: h.inc, Upload: upload, CloseUpload: true, Put: []ledger.Record{image}}))
 	spec := &api.Spec{
@@ -192,7 +192,7 @@ func (f *paperFleet) takeSnapshots() {
 	}
 	f.each(len(f.tasks), func(i int) error {
 		h := f.hosts[i%len(f.hosts)]
-		upload, err := h.OpenUpload(f.ctx, h.inc)
+		upload, err := h.Uploads.OpenUpload(f.ctx, h.inc)
 		f.tasks[i] = &ledger.Snapshot{ID: ledger.DeriveID(upload.String()), Spec: spec, Root: paperRoot(upload, 25, image.Root), Created: time.Now()}
 		return errors.Join(err, h.Commit(f.ctx, ledger.Commit{
 			By: h.inc, Upload: upload, CloseUpload: true, Holders: []ledger.Record{image}, Put: []ledger.Record{f.tasks[i]},
@@ -252,12 +252,12 @@ func (f *paperFleet) onHosts(run string, want int, act func(*paperHost, pack.Upl
 		h := f.hosts[i]
 		for ids := range slices.Chunk(shares[h.inc.ID], atOnce) {
 			records, readErr := h.GetSandboxes(f.ctx, ids)
-			upload, err := h.OpenUpload(f.ctx, h.inc)
+			upload, err := h.Uploads.OpenUpload(f.ctx, h.inc)
 			var commits []ledger.Commit
 			for _, s := range records {
 				commits = append(commits, act(h, upload, s))
 			}
-			if err := errors.Join(readErr, err, errors.Join(h.CommitEach(f.ctx, commits)...), h.CloseUpload(f.ctx, h.inc, upload)); err != nil {
+			if err := errors.Join(readErr, err, errors.Join(h.CommitEach(f.ctx, commits)...), h.Uploads.CloseUpload(f.ctx, h.inc, upload)); err != nil {
 				return err
 			}
 		}

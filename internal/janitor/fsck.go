@@ -48,7 +48,7 @@ func (j *Janitor) Fsck(ctx context.Context, req *api.FsckRequest) (*api.FsckResp
 	}
 	res, err := j.check(ctx, req.Quick)
 	if err == nil && isWhole(res) && marks.WrongStore() {
-		err = j.ledger.AcceptStore(ctx, j.store, func() (bool, error) {
+		err = j.ledger.Guard.AcceptStore(ctx, j.store, func() (bool, error) {
 			// A host may have saved into another store during the check.
 			again, err := j.check(ctx, true)
 			res.Missing, res.Damaged = again.GetMissing(), again.GetDamaged()
@@ -95,7 +95,7 @@ func isWhole(res *api.FsckResponse) bool { return len(res.Missing)+len(res.Damag
 
 // resumeCollection ends any restore that checked has seen.
 func (j *Janitor) resumeCollection(ctx context.Context, checked ledger.StoreMark) error {
-	if err := j.ledger.VoidRestored(ctx); err != nil {
+	if err := j.ledger.Guard.VoidRestored(ctx); err != nil {
 		return err
 	}
 	m, err := j.readMarks(ctx)
@@ -105,7 +105,7 @@ func (j *Janitor) resumeCollection(ctx context.Context, checked ledger.StoreMark
 	if err != nil {
 		return err
 	}
-	return j.ledger.ClearRestore(ctx, checked)
+	return j.ledger.Guard.ClearRestore(ctx, checked)
 }
 
 func (j *Janitor) check(ctx context.Context, quick bool) (*api.FsckResponse, error) {

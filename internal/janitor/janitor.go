@@ -286,7 +286,7 @@ func (j *Janitor) isFirst() bool {
 
 // Measure implements api.Janitor.
 func (j *Janitor) Measure(ctx context.Context, req *api.MeasureRequest) (*api.MeasureResponse, error) {
-	storage, err := j.ledger.GetStorage(ctx)
+	storage, err := j.ledger.Accounts.GetStorage(ctx)
 	if err == nil && (req.GetAlways() || storage.Stored < quicklyListed) {
 		var packs listing
 		packs, err = j.measure(ctx)
@@ -303,8 +303,8 @@ func (j *Janitor) Healthy() error {
 	switch {
 	case j.ledger.Silence() > ledger.ShortTerm:
 		return errors.New("the janitor cannot reach etcd")
-	case j.ledger.CheckQuota() != nil:
-		return j.ledger.CheckQuota()
+	case j.ledger.Space.CheckQuota() != nil:
+		return j.ledger.Space.CheckQuota()
 	case j.stranded():
 		return errors.New("the janitor cannot reach the store")
 	}

@@ -55,7 +55,7 @@ func newYard(t testing.TB, etcd kv.Store, store blob.Store) *yard {
 
 // save commits r as base with these files changed.
 func (y *yard) save(r, base ledger.Record, files map[string][]byte) {
-	c := ledger.Commit{By: y.host, Upload: must(y.ledger.OpenUpload(y.ctx, y.host)), CloseUpload: true, Put: []ledger.Record{r}}
+	c := ledger.Commit{By: y.host, Upload: must(y.ledger.Uploads.OpenUpload(y.ctx, y.host)), CloseUpload: true, Put: []ledger.Record{r}}
 	var from snapshot.Root
 	if base != nil {
 		from, c.Holders = *ledger.RootOf(base), []ledger.Record{base}
@@ -215,7 +215,7 @@ func TestRestoredEtcdStopsCollectionUntilFsck(t *testing.T) {
 	etcd := kvtest.NewSwappable(memory)
 	y := newYard(t, etcd, store)
 	old := y.snapshot("old", y.image, map[string][]byte{"f": noise(1, 100)})
-	upload := must(y.ledger.OpenUpload(y.ctx, y.host))
+	upload := must(y.ledger.Uploads.OpenUpload(y.ctx, y.host))
 	backup := memory.Backup()
 	y.remove(old)
 	y.snapshot("new", y.image, map[string][]byte{"f": noise(2, 100)})

@@ -105,7 +105,7 @@ func TestARestoreOutlastsALongLeaseThatItHasForgotten(t *testing.T) {
 	withMarkedStore(t, func(t *testing.T, etcd *kvtest.Memory, store *bucket) {
 		ctx, backup := t.Context(), etcd.Backup()
 		takeLease(t, etcd, store)
-		check(t, newJanitor(t, backup, store).ledger.DeclareRestore(ctx, ""))
+		check(t, newJanitor(t, backup, store).ledger.Guard.DeclareRestore(ctx, ""))
 		_, fresh, err := enrol(t, backup, store)
 		began := time.Now()
 		check(t, errors.Join(err, fresh.OutlastOtherEras(ctx)))

@@ -33,7 +33,7 @@ const (
 
 // purgeVersions stops as collection does: after a restore, old versions may be all that is left of what it needs.
 func (j *Janitor) purgeVersions(ctx context.Context) error {
-	first, err := j.ledger.GetStoreMark(ctx)
+	first, err := j.ledger.Guard.GetStoreMark(ctx)
 	if err != nil {
 		return err
 	}

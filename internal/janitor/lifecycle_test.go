@@ -50,7 +50,7 @@ func TestNoVersionIsPurgedBetweenARestoreAndItsFsck(t *testing.T) {
 	t.Parallel()
 	ctx, store := t.Context(), newVersioned(t, "")
 	j := newJanitor(t, kvtest.New(), store.Store)
-	check(t, j.ledger.NoticeRestore(ctx, []string{"mark/9"}))
+	check(t, j.ledger.Guard.NoticeRestore(ctx, []string{"mark/9"}))
 	if err := j.purgeVersions(ctx); store.purged.Load() {
 		t.Fatalf("it has purged a version, and gives %v", err)
 	}

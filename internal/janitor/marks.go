@@ -21,7 +21,7 @@ var (
 
 // readMarks declares any restore of etcd that they show.
 func (j *Janitor) readMarks(ctx context.Context) (ledger.Marks, error) {
-	m, err := j.ledger.CheckMarks(ctx, j.store)
+	m, err := j.ledger.Guard.CheckMarks(ctx, j.store)
 	if err != nil && !errors.Is(err, ledger.ErrWrongStore) {
 		return m, err
 	}
@@ -54,7 +54,7 @@ func (j *Janitor) markStore(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 	if err := j.judgeStart(ctx); err != nil {
 		return m, err
 	}
-	m, err := j.ledger.MarkStore(ctx, j.store, m)
+	m, err := j.ledger.Guard.MarkStore(ctx, j.store, m)
 	if err == nil {
 		j.start.ownMark.Store(m.Rev)
 		j.storeInUse.Store(false)
@@ -71,7 +71,7 @@ func (j *Janitor) raiseMark(ctx context.Context, m ledger.Marks) (ledger.Marks, 
 		return raised, err
 	}
 	// Each host leaves a witness, so there may be a thousand.
-	needless := j.ledger.NeedlessWitnesses(m)
+	needless := j.ledger.Guard.NeedlessWitnesses(m)
 	counts, _ := ledger.StoreMarkCounts(m.Names)
 	for _, count := range counts {
 		needless = append(needless, ledger.StoreMarkName(count))
@@ -94,7 +94,7 @@ func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
 		return 0, err
 	}
 	// What is garbage at a revision from before a hold is so in any backup that is made under it.
-	switch now, err := j.ledger.GetStoreMark(ctx); {
+	switch now, err := j.ledger.Guard.GetStoreMark(ctx); {
 	case err != nil:
 		return 0, err
 	case now.Era() != m.Era():
@@ -110,7 +110,7 @@ func (j *Janitor) safeRevision(ctx context.Context) (int64, error) {
 
 // markOnDemand gives a new cluster its first mark, and a role that has started the one by which it tells the store from a copy.
 func (j *Janitor) markOnDemand(ctx context.Context) error {
-	if m, err := j.ledger.GetStoreMark(ctx); err != nil || m.Stored > 0 && !m.Wanted && !m.Unclaimed() || m.Unclaimed() && j.storeInUse.Load() {
+	if m, err := j.ledger.Guard.GetStoreMark(ctx); err != nil || m.Stored > 0 && !m.Wanted && !m.Unclaimed() || m.Unclaimed() && j.storeInUse.Load() {
 		return err
 	}
 	m, err := j.readMarks(ctx)
@@ -137,7 +137,7 @@ func (j *Janitor) checkWritable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = j.ledger.ProveStore(ctx, j.store); errors.Is(err, ledger.ErrUnmarked) {
+	if err = j.ledger.Guard.ProveStore(ctx, j.store); errors.Is(err, ledger.ErrUnmarked) {
 		_, err = j.safeRevision(ctx)
 	}
 	return err

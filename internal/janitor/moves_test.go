@@ -46,7 +46,7 @@ func TestABackupOutlivesCompactions(t *testing.T) {
 	if !slices.ContainsFunc(missing, func(what string) bool { return strings.Contains(what, first.ID) }) {
 		t.Errorf("what was deleted since the backup is not among %q", missing)
 	}
-	restore := must(y.ledger.GetStoreMark(y.ctx))
+	restore := must(y.ledger.Guard.GetStoreMark(y.ctx))
 	y.remove(first, second)
 	if res := must(y.Fsck(y.ctx, &api.FsckRequest{TakeOver: true})); len(res.Missing)+len(res.Damaged) > 0 {
 		t.Fatal(res)

@@ -24,7 +24,7 @@ func TestNoGenerationIsUsedAgainAfterARestore(t *testing.T) {
 	for range 2 {
 		etcd.Store(backup.Backup())
 		l := must(ledger.OpenStore(y.ctx, etcd))
-		check(t, l.NoticeRestore(y.ctx, store.names(ledger.StoreMarkPrefix)))
+		check(t, l.Guard.NoticeRestore(y.ctx, store.names(ledger.StoreMarkPrefix)))
 		must(l.Register(y.ctx, ledger.Member{Name: "new", Role: ledger.Host}))
 		var now uint64
 		for _, child := range children {
@@ -87,7 +87,7 @@ func TestAHostThatOutlivesARestoreMissesItsWitness(t *testing.T) {
 	backup := memory.Backup()
 	y.witness()
 	etcd.Store(backup)
-	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) || !must(y.ledger.GetStoreMark(y.ctx)).Restored {
+	if err := y.ledger.Renew(y.ctx, y.host, nil); !errors.Is(err, ledger.ErrDead) || !must(y.ledger.Guard.GetStoreMark(y.ctx)).Restored {
 		t.Fatal(err)
 	}
 }

@@ -22,7 +22,7 @@ type written struct {
 
 // fit cuts p down to what there is room for, and reserves that.
 func (c *compaction) fit(ctx context.Context, p *plan, s *survey) error {
-	storage, err := c.ledger.GetStorage(ctx)
+	storage, err := c.ledger.Accounts.GetStorage(ctx)
 	if err != nil || storage.Capacity == 0 {
 		return err
 	}
@@ -48,7 +48,7 @@ func (c *compaction) settle(ctx context.Context) {
 }
 
 func (c *compaction) reserve(ctx context.Context, unwritten uint64) error {
-	return c.ledger.Reserve(ctx, c.self, unwritten, c.ever.bytes)
+	return c.ledger.Accounts.Reserve(ctx, c.self, unwritten, c.ever.bytes)
 }
 
 // cut keeps the first of the moves that fit in room, and at least one if there is any room. It returns about what they will write.

@@ -32,7 +32,7 @@ func (j *Janitor) tendRuns() func(context.Context) error {
 	var lapses map[version]lapse
 	return func(ctx context.Context) error {
 		runs, err := j.ledger.Runs(ctx)
-		if err != nil || j.ledger.Crowded() { // then a renewal may have been refused
+		if err != nil || j.ledger.Space.Crowded() { // then a renewal may have been refused
 			return err
 		}
 		before := lapses

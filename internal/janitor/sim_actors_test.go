@@ -209,7 +209,7 @@ func (h *simHost) save(ctx context.Context, pause bool) error {
 	if err != nil || s.Destroyed {
 		return errors.Join(err, errIdle)
 	}
-	upload, err := h.ledger.OpenUpload(ctx, h.inc)
+	upload, err := h.ledger.Uploads.OpenUpload(ctx, h.inc)
 	if err != nil {
 		return err
 	}
@@ -222,7 +222,7 @@ func (h *simHost) save(ctx context.Context, pause bool) error {
 		err = uploader.Flush(ctx)
 	}
 	if err != nil {
-		return errors.Join(err, h.ledger.CloseUpload(ctx, h.inc, upload))
+		return errors.Join(err, h.ledger.Uploads.CloseUpload(ctx, h.inc, upload))
 	}
 	s.Root = root
 	c := ledger.Commit{By: h.inc, Upload: upload, CloseUpload: true, Put: []ledger.Record{s}}
@@ -236,7 +236,7 @@ func (h *simHost) save(ctx context.Context, pause bool) error {
 	if err == nil {
 		return nil
 	}
-	if err := h.ledger.CloseUpload(h.ctx, h.inc, upload); err != nil {
+	if err := h.ledger.Uploads.CloseUpload(h.ctx, h.inc, upload); err != nil {
 		return err
 	}
 	landed := false
@@ -328,7 +328,7 @@ func (w *world) cutAHostFromEtcd() {
 
 func runGateway(p *process) {
 	members := p.ledger.NewMembers()
-	p.ledger.BatchBytes = 1100 // two children
+	p.ledger.SetBatchBytes(1100) // two children
 	for p.ctx.Err() == nil {
 		switch n := p.rand.IntN(16); {
 		case n < 3:

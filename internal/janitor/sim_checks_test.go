@@ -79,7 +79,7 @@ func (w *world) forked(key string, source ledger.Record, children []*ledger.Sand
 func (w *world) importImage() {
 	ctx := w.t.Context()
 	inc := must(w.truth.Register(ctx, ledger.Member{}))
-	upload := must(w.truth.OpenUpload(ctx, inc))
+	upload := must(w.truth.Uploads.OpenUpload(ctx, inc))
 	uploader := pack.NewUploader(w.bucket, upload, nil)
 	image := &ledger.Image{Name: "base", Root: must(edit(ctx, nil, uploader, snapshot.Root{}, "", map[string][]byte{"sh": noise(0, 1500)}))}
 	check(w.t, uploader.Flush(ctx))
@@ -181,7 +181,7 @@ func (w *world) checkTheEnd() {
 		time.Sleep(forkLifetime)
 	}
 	j.self.Store(must(l.Register(ctx, ledger.Member{})))
-	if must(l.GetStoreMark(ctx)).Stored > 0 { // and every member has gone, so this is a cold start
+	if must(l.Guard.GetStoreMark(ctx)).Stored > 0 { // and every member has gone, so this is a cold start
 		before := w.bucket.names(pack.Prefix)
 		if _, err := j.Collect(ctx, nil); !errors.Is(err, errColdStart) || !slices.Equal(before, w.bucket.names(pack.Prefix)) {
 			t.Errorf("a collection before the take-over gives %v", err)

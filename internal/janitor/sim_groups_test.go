@@ -124,11 +124,11 @@ func (h *simHost) pauseMany(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	upload, err := h.ledger.OpenUpload(ctx, h.inc)
+	upload, err := h.ledger.Uploads.OpenUpload(ctx, h.inc)
 	if err != nil {
 		return err
 	}
-	defer h.ledger.CloseUpload(h.ctx, h.inc, upload)
+	defer h.ledger.Uploads.CloseUpload(h.ctx, h.inc, upload)
 	uploader := pack.NewUploader(h.store, upload, nil)
 	defer uploader.Abort()
 	var commits []ledger.Commit

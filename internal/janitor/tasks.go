@@ -40,7 +40,7 @@ func (t *tidier) step(ctx context.Context) error {
 		}
 	}
 	t.pending = seen
-	return errors.Join(err, t.ledger.VoidRestored(ctx), t.ledger.Tidy(ctx, t.clock))
+	return errors.Join(err, t.ledger.Guard.VoidRestored(ctx), t.ledger.Tidy(ctx, t.clock))
 }
 
 // history compacts etcd. It counts its own steps and not time, so that writers

@@ -18,7 +18,7 @@ func enrol(t *testing.T, etcd kv.Store, store *bucket) (*ledger.Incarnation, *le
 	l := must(ledger.OpenStore(ctx, etcd))
 	t.Cleanup(func() { l.Close() })
 	inc := must(l.Register(ctx, ledger.Member{Role: ledger.Host}))
-	e := l.NewEnrolment(store, inc.ID, must(l.GetStoreMark(ctx)).Era())
+	e := l.NewEnrolment(store, inc.ID, must(l.Guard.GetStoreMark(ctx)).Era())
 	return inc, e, e.Keep(ctx, func(ctx context.Context) error { return l.Renew(ctx, inc, nil) })
 }
 
@@ -37,7 +37,7 @@ func TestARestoreOutlastsAHostThatItHasForgotten(t *testing.T) {
 		_, forgotten, err := enrol(t, etcd, store)
 		check(t, errors.Join(err, forgotten.Extend(ctx)))
 
-		check(t, newJanitor(t, backup, store).ledger.DeclareRestore(ctx, ""))
+		check(t, newJanitor(t, backup, store).ledger.Guard.DeclareRestore(ctx, ""))
 		for _, want := range []time.Duration{ledger.FenceDelay(ledger.ShortTerm), 0} { // only the first has to wait
 			_, fresh, err := enrol(t, backup, store)
 			began := time.Now()
@@ -90,7 +90,7 @@ func TestAnEarlierCopyFencesOnlyHostsFromBeforeARestore(t *testing.T) {
 		must(y.safeRevision(ctx))
 		must(y.safeRevision(ctx))
 		check(t, earlier.Put(ctx, ledger.StoreMarkName(1), nil))
-		check(t, y.ledger.NoticeRestore(ctx, []string{ledger.StoreMarkName(9)}))
+		check(t, y.ledger.Guard.NoticeRestore(ctx, []string{ledger.StoreMarkName(9)}))
 		since := must(y.ledger.Register(ctx, ledger.Member{Name: "since", Role: ledger.Host}))
 		go newJanitor(t, etcd, earlier).Run(ctx)
 		time.Sleep(time.Minute)

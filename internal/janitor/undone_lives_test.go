@@ -90,7 +90,7 @@ func TestALongLifeEndsOnTimeAfterAJanitorsRestart(t *testing.T) {
 		written := map[int64]time.Time{}
 		for range 100 {
 			time.Sleep(7 * time.Second)
-			check(t, first.ledger.Spend(ctx, time.Now().String(), nil)) // so that the revision is of just now
+			check(t, first.ledger.Keys.Spend(ctx, time.Now().String(), nil)) // so that the revision is of just now
 			written[must(first.ledger.Revision(ctx))] = time.Now()
 		}
 		stop()

@@ -67,10 +67,10 @@ func TestACapacityGoesWithItsJanitorButOutlastsItsRestart(t *testing.T) {
 		go spare.Run(t.Context())
 		time.Sleep(5 * time.Minute)
 		stop()
-		if time.Sleep(capacityOutlasts - 5*time.Second); must(s.ledger.GetStorage(t.Context())).Capacity != 1<<40 {
+		if time.Sleep(capacityOutlasts - 5*time.Second); must(s.ledger.Accounts.GetStorage(t.Context())).Capacity != 1<<40 {
 			t.Error("a restart would lift it")
 		}
-		if time.Sleep(time.Minute); must(s.ledger.GetStorage(t.Context())).Capacity != 0 {
+		if time.Sleep(time.Minute); must(s.ledger.Accounts.GetStorage(t.Context())).Capacity != 0 {
 			t.Error("it has outlived its janitor")
 		}
 	})

@@ -13,7 +13,7 @@ import (
 func (l *Ledger) AbandonFork(ctx context.Context, key string) error {
 	family := familyName(key)
 	for {
-		res, err := l.read(ctx, kv.Get(familyPrefix+family), kv.Get(pendingPrefix+family))
+		res, err := l.conn.read(ctx, kv.Get(familyPrefix+family), kv.Get(pendingPrefix+family))
 		if err != nil {
 			return err
 		}
@@ -27,7 +27,7 @@ func (l *Ledger) AbandonFork(ctx context.Context, key string) error {
 			ch.require(kv.Absent(familyPrefix+family), errKeyTaken)
 			ch.require(kv.Absent(pendingPrefix+family), errKeyTaken)
 			ch.put(familyPrefix+family, mustMarshal(new(recordpb.Family)))
-			_, err = l.apply(ctx, ch)
+			_, err = l.conn.apply(ctx, ch)
 		}
 		if err != nil && !errors.Is(err, errKeyTaken) {
 			return err
@@ -68,7 +68,7 @@ func (l *Ledger) GiveUpFork(ctx context.Context, key string, try Try) (bool, err
 // changeReceipt stores what edit makes of a fork's receipt, if there is one and edit agrees.
 func (l *Ledger) changeReceipt(ctx context.Context, key string, edit func(*recordpb.Family) bool) (receipt kv.Pair, changed bool, err error) {
 	for {
-		reply, err := l.readOne(ctx, kv.Get(familyPrefix+familyName(key)))
+		reply, err := l.conn.readOne(ctx, kv.Get(familyPrefix+familyName(key)))
 		if err != nil || len(reply.Pairs) == 0 {
 			return kv.Pair{}, false, err
 		}
@@ -80,7 +80,7 @@ func (l *Ledger) changeReceipt(ctx context.Context, key string, edit func(*recor
 		ch := new(change)
 		ch.require(kv.Unchanged(receipt.Key, receipt.Rev), ErrConflict)
 		ch.put(receipt.Key, mustMarshal(&m))
-		if _, err := l.apply(ctx, ch); !errors.Is(err, ErrConflict) {
+		if _, err := l.conn.apply(ctx, ch); !errors.Is(err, ErrConflict) {
 			return receipt, err == nil, err
 		}
 	}

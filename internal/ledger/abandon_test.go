@@ -12,7 +12,7 @@ import (
 
 func TestAnAbandonedForkLeavesNothingWhoeverComesFirst(t *testing.T) {
 	f := setUp(t)
-	f.BatchBytes = 4 << 10 // so that forks are pending for a while
+	f.conn.batchBytes = 4 << 10 // so that forks are pending for a while
 	for i := range 40 {
 		key := strconv.Itoa(i)
 		var both sync.WaitGroup

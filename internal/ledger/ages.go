@@ -21,7 +21,7 @@ func (l *Ledger) PutAges(ctx context.Context, ages []Age) error { return l.putAg
 
 // PutFineAges is PutAges for more than can be written often. It does nothing while etcd is nearly full.
 func (l *Ledger) PutFineAges(ctx context.Context, ages []Age) error {
-	if l.Crowded() {
+	if l.Space.Crowded() {
 		return nil
 	}
 	return l.putAges(ctx, fineAgesKey, ages)
@@ -34,13 +34,13 @@ func (l *Ledger) putAges(ctx context.Context, key string, ages []Age) error {
 	}
 	ch := new(change)
 	ch.put(key, value)
-	_, err := l.apply(ctx, ch)
+	_, err := l.conn.apply(ctx, ch)
 	return err
 }
 
 // GetAges returns all that those two were last given, oldest first.
 func (l *Ledger) GetAges(ctx context.Context) ([]Age, error) {
-	res, err := l.read(ctx, kv.Get(agesKey), kv.Get(fineAgesKey))
+	res, err := l.conn.read(ctx, kv.Get(agesKey), kv.Get(fineAgesKey))
 	if err != nil {
 		return nil, err
 	}

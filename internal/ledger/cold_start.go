@@ -58,7 +58,7 @@ func (l *Ledger) JudgeStart(ctx context.Context, store blob.Store, self Incarnat
 	slog.Warn("no host or janitor was still running, so nothing is collected until `forkyard fsck --take-over`")
 	lock := new(change)
 	lock.put(coldStartKey, nil)
-	_, err = l.apply(ctx, lock)
+	_, err = l.conn.apply(ctx, lock)
 	return errors.Join(err, objection)
 }
 
@@ -127,6 +127,6 @@ func (l *Ledger) ObjectToColdStart(ctx context.Context, store blob.Store, claim 
 func (l *Ledger) EndColdStart(ctx context.Context) error {
 	unlock := new(change)
 	unlock.delete(coldStartKey)
-	_, err := l.apply(ctx, unlock)
+	_, err := l.conn.apply(ctx, unlock)
 	return err
 }

@@ -84,7 +84,7 @@ func (l *Ledger) CommitEach(ctx context.Context, commits []Commit) []error {
 			continue
 		}
 		defer done()
-		if moved := l.proof.movedRev.Load(); moved != nil && c.Upload != (pack.UploadID{}) {
+		if moved := l.Guard.movedRev.Load(); moved != nil && c.Upload != (pack.UploadID{}) {
 			ch.require(kv.Unchanged(storeMovedKey, *moved), ErrStoreUnproved)
 		}
 		if which[ch] = i; len(ch.members) == 0 {
@@ -93,8 +93,8 @@ func (l *Ledger) CommitEach(ctx context.Context, commits []Commit) []error {
 			grouped = append(grouped, ch)
 		}
 	}
-	for _, r := range slices.Concat(l.submit(ctx, plain...), l.submitToGroups(ctx, grouped)) {
-		wait, i := l.wait, which[r.change]
+	for _, r := range slices.Concat(l.conn.submit(ctx, plain...), l.submitToGroups(ctx, grouped)) {
+		wait, i := l.conn.wait, which[r.change]
 		if len(r.members) > 0 {
 			wait = l.waitForGroup
 		}

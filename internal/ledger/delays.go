@@ -24,9 +24,9 @@ func (l *Ledger) DelayForks(ctx context.Context, labels map[string]string) {
 	key, value := delayPrefix+randomName(), mustMarshal(&recordpb.Family{Labels: labelHashes(labels)})
 	go func() {
 		for err := ctx.Err(); err == nil; err = sleep(ctx, RenewInterval) {
-			_, _ = l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(key, value)}}) // the loop asks
+			_, _ = l.conn.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(key, value)}}) // the loop asks
 		}
-		_, _ = l.try(l.closed, 0, kv.Txn{Then: []kv.Op{kv.Delete(key)}}, delayLife) // or else it lapses
+		_, _ = l.conn.try(l.conn.closed, 0, kv.Txn{Then: []kv.Op{kv.Delete(key)}}, delayLife) // or else it lapses
 	}()
 }
 
@@ -42,11 +42,11 @@ func (l *Ledger) WatchDelays(ctx context.Context) *Delays {
 	d := new(Delays)
 	d.labels.Store(new([][]string))
 	go func() {
-		for seen := map[int64]time.Time{}; sleep(ctx, DelayPoll) == nil && l.closed.Err() == nil; {
+		for seen := map[int64]time.Time{}; sleep(ctx, DelayPoll) == nil && l.conn.closed.Err() == nil; {
 			if n, rest := d.unused.Add(1), int64(delayLife/DelayPoll); n > rest && n%rest != 0 && len(seen) == 0 {
 				continue
 			}
-			reply, _ := l.readOne(ctx, kv.Prefix(delayPrefix)) // in doubt there are none
+			reply, _ := l.conn.readOne(ctx, kv.Prefix(delayPrefix)) // in doubt there are none
 			var labels [][]string
 			next := map[int64]time.Time{}
 			for _, p := range reply.Pairs {
@@ -55,7 +55,7 @@ func (l *Ledger) WatchDelays(ctx context.Context) *Delays {
 				}
 				var m recordpb.Family
 				if time.Since(next[p.Rev]) > delayLife {
-					_ = l.deleteUnchanged(ctx, []kv.Pair{p}) // or else the next round does
+					_ = l.conn.deleteUnchanged(ctx, []kv.Pair{p}) // or else the next round does
 				} else if unmarshal(p, &m) == nil {
 					labels = append(labels, m.Labels)
 				}

@@ -23,7 +23,7 @@ const LapsedLife = 24 * time.Hour
 // A record that cannot be changed is reported, and holds up no other.
 func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox) []*Sandbox) error {
 	now := clock.Now()
-	return l.sweep(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
+	return l.conn.sweep(ctx, due(sandboxExpiryPrefix, now), func(pairs []kv.Pair) error {
 		records, err := l.GetSandboxes(ctx, idsUnder(suffixes(pairs, sandboxExpiryPrefix, timeLen)))
 		if err != nil {
 			return err
@@ -66,7 +66,7 @@ func (l *Ledger) Expire(ctx context.Context, clock Clock, judge func([]*Sandbox)
 
 // ExpireSnapshots deletes those whose time is up.
 func (l *Ledger) ExpireSnapshots(ctx context.Context, clock Clock) error {
-	return l.sweep(ctx, due(snapshotExpiryPrefix, clock.Now()).Keys(), func(pairs []kv.Pair) error {
+	return l.conn.sweep(ctx, due(snapshotExpiryPrefix, clock.Now()).Keys(), func(pairs []kv.Pair) error {
 		records, err := getAll(ctx, l, snapshotPrefix, suffixes(pairs, snapshotExpiryPrefix, timeLen), decodeSnapshot)
 		if err != nil {
 			return err
@@ -107,7 +107,7 @@ const longestGivingWay = 2 * time.Second
 // Insist asks the renewals of one of inc's sandboxes to wait for its next commit.
 func (l *Ledger) Insist(ctx context.Context, inc *Incarnation, id string) error {
 	key := ownerPrefix + string(inc.ID) + id
-	_, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(key)}, Then: []kv.Op{kv.Put(key, nil)}})
+	_, err := l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(key)}, Then: []kv.Op{kv.Put(key, nil)}})
 	return err
 }
 
@@ -115,7 +115,7 @@ func (l *Ledger) Insist(ctx context.Context, inc *Incarnation, id string) error 
 func (l *Ledger) GiveWay(ctx context.Context, s *Sandbox) error {
 	// A member has not been renewed alone, or it would have left its group.
 	for began := time.Now(); !s.Paused() && s.group == nil && time.Since(began) < longestGivingWay; {
-		res, err := l.read(ctx, kv.Get(s.key()).Keys(), kv.Get(ownerPrefix+string(s.Incarnation)+s.ID).Keys())
+		res, err := l.conn.read(ctx, kv.Get(s.key()).Keys(), kv.Get(ownerPrefix+string(s.Incarnation)+s.ID).Keys())
 		switch {
 		case err != nil:
 			return err

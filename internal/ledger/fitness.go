@@ -74,7 +74,7 @@ func judge(space kv.Space) error {
 // CheckEtcdFiles fails if a member's file is near the quota though much of it is free. The quota counts the file, which
 // shrinks only in a defragmentation, and one member that reaches it stops all writes. Our own limits count the pages in use.
 func (l *Ledger) CheckEtcdFiles(ctx context.Context) error {
-	members, ok := l.store.(kv.Cluster)
+	members, ok := l.conn.store.(kv.Cluster)
 	if !ok {
 		return nil
 	}

@@ -43,7 +43,7 @@ var (
 //
 // If key has been used, Fork returns what Forked does and repeated is true.
 func (l *Ledger) Fork(ctx context.Context, key string, source Record, children []*Sandbox) (_ []*Sandbox, repeated bool, err error) {
-	f, err := newFork(key, source, children, l.BatchBytes/2, !l.ungrouped)
+	f, err := newFork(key, source, children, l.conn.batchBytes/2, !l.ungrouped)
 	if err != nil {
 		return nil, false, err
 	}
@@ -51,7 +51,7 @@ func (l *Ledger) Fork(ctx context.Context, key string, source Record, children [
 	for _, part := range f.parts {
 		bytes += int64(part.bytes)
 	}
-	done, err := l.claimSpace(bytes, newRecords)
+	done, err := l.Space.claimSpace(bytes, newRecords)
 	if err != nil {
 		return nil, false, err
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) Fork(ctx context.Context, key string, source Record, children [
 			}
 			return children, false, nil
 		}
-		res, err := l.read(ctx, kv.Get(familyPrefix+f.family), kv.Get(pendingPrefix+f.family))
+		res, err := l.conn.read(ctx, kv.Get(familyPrefix+f.family), kv.Get(pendingPrefix+f.family))
 		if err != nil {
 			return nil, false, err
 		}
@@ -86,7 +86,7 @@ func (l *Ledger) Fork(ctx context.Context, key string, source Record, children [
 // FirstGeneration is that of the children of a fork whose key a restore of etcd may have forgotten. Handles on
 // the children that it has forgotten have the same ids, and must not take these for theirs.
 func (l *Ledger) FirstGeneration(ctx context.Context, key string) (uint64, error) {
-	res, err := l.read(ctx, kv.Get(eraKey), kv.Get(familyPrefix+familyName(key)))
+	res, err := l.conn.read(ctx, kv.Get(eraKey), kv.Get(familyPrefix+familyName(key)))
 	if err != nil {
 		return 0, err
 	}
@@ -140,7 +140,7 @@ func (l *Ledger) BeginLives(ctx context.Context, children []*Sandbox) error {
 // nothing if there was none. One that is gone has only its ID and Destroyed set.
 // Asking first lets a repeated call succeed after its source was deleted.
 func (l *Ledger) Forked(ctx context.Context, key string) ([]*Sandbox, error) {
-	reply, err := l.readOne(ctx, kv.Get(familyPrefix+familyName(key)))
+	reply, err := l.conn.readOne(ctx, kv.Get(familyPrefix+familyName(key)))
 	if err != nil || len(reply.Pairs) == 0 {
 		return nil, err
 	}
@@ -314,7 +314,7 @@ func (l *Ledger) tryFork(ctx context.Context, f *fork) (err error) {
 	}
 	revs := make([]int64, len(f.parts))
 	if len(f.parts) == 1 {
-		revs[0], err = l.apply(ctx, f.publish(f.begin().with(f.parts[0])))
+		revs[0], err = l.conn.apply(ctx, f.publish(f.begin().with(f.parts[0])))
 	} else {
 		err = l.forkInParts(ctx, f, revs)
 	}
@@ -337,7 +337,7 @@ func (l *Ledger) forkInParts(ctx context.Context, f *fork, revs []int64) (err er
 	begin := f.begin()
 	begin.put(pendingPrefix+f.family, mustMarshal(&recordpb.Pending{Root: encodeRoot(*RootOf(f.source.stored()))}))
 	pending := PendingFork{family: f.family}
-	if pending.rev, err = l.apply(ctx, begin); err != nil {
+	if pending.rev, err = l.conn.apply(ctx, begin); err != nil {
 		return err
 	}
 	parts := make([]*change, len(f.parts))
@@ -345,8 +345,8 @@ func (l *Ledger) forkInParts(ctx context.Context, f *fork, revs []int64) (err er
 		parts[i] = pending.guarded().with(part)
 	}
 	writing, stop := context.WithCancel(ctx)
-	for i, r := range l.submit(writing, parts...) {
-		if revs[i], err = l.wait(r); err != nil {
+	for i, r := range l.conn.submit(writing, parts...) {
+		if revs[i], err = l.conn.wait(r); err != nil {
 			break
 		}
 	}
@@ -358,7 +358,7 @@ func (l *Ledger) forkInParts(ctx context.Context, f *fork, revs []int64) (err er
 	}
 	reveal := f.publish(pending.guarded())
 	reveal.delete(pendingPrefix + f.family)
-	_, err = l.apply(ctx, reveal)
+	_, err = l.conn.apply(ctx, reveal)
 	return err
 }
 
@@ -376,7 +376,7 @@ func (p PendingFork) guarded() *change {
 
 // PendingForks lists the forks that are under way or were left unfinished.
 func (l *Ledger) PendingForks(ctx context.Context) (forks []PendingFork, err error) {
-	reply, err := l.readOne(ctx, kv.Prefix(pendingPrefix).Keys())
+	reply, err := l.conn.readOne(ctx, kv.Prefix(pendingPrefix).Keys())
 	for _, p := range reply.Pairs {
 		forks = append(forks, PendingFork{suffix(p.Key, pendingPrefix, 0), p.Rev})
 	}
@@ -394,7 +394,7 @@ func (l *Ledger) AbortFork(ctx context.Context, p PendingFork) error {
 
 func (l *Ledger) abortFork(ctx context.Context, p PendingFork) error {
 	key := pendingPrefix + p.family
-	reply, err := l.readOne(ctx, kv.Get(key))
+	reply, err := l.conn.readOne(ctx, kv.Get(key))
 	if err != nil || reply.One().Rev != p.rev {
 		return err
 	}
@@ -407,13 +407,13 @@ func (l *Ledger) abortFork(ctx context.Context, p PendingFork) error {
 		m.Aborted = true
 		ch := p.guarded()
 		ch.put(key, mustMarshal(&m))
-		if p.rev, err = l.apply(ctx, ch); err != nil {
+		if p.rev, err = l.conn.apply(ctx, ch); err != nil {
 			return err
 		}
 	}
 	for {
 		// A child or a group has at most four keys.
-		reply, err := l.readOne(ctx, kv.Prefix(sandboxPrefix+p.family).First(kv.MaxNestedWrites/5))
+		reply, err := l.conn.readOne(ctx, kv.Prefix(sandboxPrefix+p.family).First(kv.MaxNestedWrites/5))
 		if err != nil {
 			return err
 		}
@@ -427,7 +427,7 @@ func (l *Ledger) abortFork(ctx context.Context, p PendingFork) error {
 		if last {
 			ch.delete(key)
 		}
-		if _, err := l.apply(ctx, ch); err != nil || last {
+		if _, err := l.conn.apply(ctx, ch); err != nil || last {
 			return err
 		}
 	}

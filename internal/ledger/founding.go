@@ -19,7 +19,7 @@ const objectsSearched = 100_000
 var clustersObject = regexp.MustCompile(fmt.Sprintf(`^([%s]{%d})/(mark|packs)/`, alphabet, nameLen))
 
 // Provisional reports whether no janitor had founded the cluster when its mark was last read.
-func (l *Ledger) Provisional() bool { return l.provisional.Load() }
+func (l *Ledger) Provisional() bool { return l.conn.provisional.Load() }
 
 // Found makes a provisional cluster real. Unless isNew, it fails if the whole store, which it is given, holds another.
 func (l *Ledger) Found(ctx context.Context, store blob.Store, isNew bool) error {
@@ -33,14 +33,14 @@ func (l *Ledger) Found(ctx context.Context, store blob.Store, isNew bool) error 
 	}
 	ch := new(change)
 	ch.delete(provisionalKey)
-	_, err := l.apply(ctx, ch)
+	_, err := l.conn.apply(ctx, ch)
 	return err
 }
 
 func (l *Ledger) refuseOtherClusters(ctx context.Context, store blob.Store) error {
 	left, enough := objectsSearched, errors.New("enough")
 	err := store.List(ctx, "", func(info blob.Info) error {
-		if found := clustersObject.FindStringSubmatch(info.Name); found != nil && found[1] != l.cluster {
+		if found := clustersObject.FindStringSubmatch(info.Name); found != nil && found[1] != l.conn.cluster {
 			return fmt.Errorf("etcd holds no cluster, and the store holds the cluster %s: check --etcd, and that most of its members are up, or restore etcd from its backup; "+
 				"to start another cluster in this store, give --new-cluster", found[1])
 		}
@@ -60,10 +60,10 @@ func (l *Ledger) refuseOtherClusters(ctx context.Context, store blob.Store) erro
 func (l *Ledger) AwaitFounded(ctx context.Context) error {
 	const looksAtEach = 40
 	for look := 1; l.Provisional() && sleep(ctx, RenewInterval/20) == nil; look++ {
-		if members, ok := l.store.(kv.Cluster); ok && look%looksAtEach == 0 {
+		if members, ok := l.conn.store.(kv.Cluster); ok && look%looksAtEach == 0 {
 			members.MoveOn()
 		}
-		if _, err := l.GetStoreMark(ctx); errors.Is(err, ErrWrongCluster) {
+		if _, err := l.Guard.GetStoreMark(ctx); errors.Is(err, ErrWrongCluster) {
 			return err
 		}
 	}
@@ -73,7 +73,7 @@ func (l *Ledger) AwaitFounded(ctx context.Context) error {
 // seekCluster leaves the store at a member that has a cluster, if any that answers does.
 func (l *Ledger) seekCluster(ctx context.Context, store kv.Cluster, members int) error {
 	for range members {
-		res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(clusterKey), kv.Absent(provisionalKey)}, Then: []kv.Op{kv.Get(clusterKey)}})
+		res, err := l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(clusterKey), kv.Absent(provisionalKey)}, Then: []kv.Op{kv.Get(clusterKey)}})
 		if err != nil || res.Succeeded {
 			return err
 		}

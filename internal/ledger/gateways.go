@@ -28,11 +28,11 @@ func (l *Ledger) AnnounceGateway(ctx context.Context, address string, ips []stri
 	build := fmt.Sprint(version.String(), levelSeparator, level.Top)
 	value := []byte(strings.Join(append([]string{build}, ips...), " "))
 	// An etcd at its quota takes no announcement until it has room. The gateway serves meanwhile, so that `status` can say why.
-	l.measureSpace(ctx)
+	l.Space.measureSpace(ctx)
 	var seen map[int64]time.Time
 	var err error
 	var delay time.Duration
-	if l.CheckQuota() == nil {
+	if l.Space.CheckQuota() == nil {
 		if seen, err = l.announce(ctx, address, value, nil); err != nil {
 			return err
 		}
@@ -51,14 +51,14 @@ func (l *Ledger) AnnounceGateway(ctx context.Context, address string, ips []stri
 // announce also forgets the gateways that have long been silent. It compares no two machines'
 // clocks: seen has when this one first saw each announcement, by revision.
 func (l *Ledger) announce(ctx context.Context, address string, value []byte, seen map[int64]time.Time) (map[int64]time.Time, error) {
-	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(gatewayPrefix+address, value), kv.Prefix(gatewayPrefix).Keys()}})
+	res, err := l.conn.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(gatewayPrefix+address, value), kv.Prefix(gatewayPrefix).Keys()}})
 	if err != nil {
 		return seen, err
 	}
 	next := map[int64]time.Time{}
 	for _, p := range res.Replies[1].Pairs {
 		if next[p.Rev] = cmp.Or(seen[p.Rev], time.Now()); time.Since(next[p.Rev]) > announcedFor && err == nil {
-			_, err = l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(p.Key, p.Rev)}, Then: []kv.Op{kv.Delete(p.Key)}})
+			_, err = l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(p.Key, p.Rev)}, Then: []kv.Op{kv.Delete(p.Key)}})
 		}
 	}
 	return next, err
@@ -66,7 +66,7 @@ func (l *Ledger) announce(ctx context.Context, address string, value []byte, see
 
 // Gateways returns the addresses that gateways have announced, and the names of those that have given IP addresses instead.
 func (l *Ledger) Gateways(ctx context.Context) (addresses, aliases []string, err error) {
-	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Prefix(gatewayPrefix)}})
+	res, err := l.conn.retry(ctx, kv.Txn{Then: []kv.Op{kv.Prefix(gatewayPrefix)}})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -83,7 +83,7 @@ func (l *Ledger) Gateways(ctx context.Context) (addresses, aliases []string, err
 
 // GatewayVersions returns the version that each gateway last announced, by its address.
 func (l *Ledger) GatewayVersions(ctx context.Context) (map[string]string, error) {
-	res, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Prefix(gatewayPrefix)}})
+	res, err := l.conn.retry(ctx, kv.Txn{Then: []kv.Op{kv.Prefix(gatewayPrefix)}})
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +103,6 @@ func decodeGatewayBuild(p kv.Pair) (string, level.Level) {
 
 // NoteServing shows that a gateway could take a renewal just now.
 func (l *Ledger) NoteServing(ctx context.Context) error {
-	_, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(clusterKey)}, Then: []kv.Op{kv.Put(servedKey, nil)}})
+	_, err := l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(clusterKey)}, Then: []kv.Op{kv.Put(servedKey, nil)}})
 	return err
 }

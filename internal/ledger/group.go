@@ -165,8 +165,8 @@ func spared(replies []kv.Reply) (records int, bytes int64) {
 }
 
 // sparedBytes measures what spared returns. While there are few groups, listing them costs etcd less than sizeReads.
-func (l *Ledger) sparedBytes(ctx context.Context) (int64, error) {
-	res, err := l.try(ctx, 0, kv.Txn{Then: []kv.Op{kv.Prefix(groupSizePrefix).Keys().First(len(sizeReads))}}, time.Second)
+func (sp *Space) sparedBytes(ctx context.Context) (int64, error) {
+	res, err := sp.conn.try(ctx, 0, kv.Txn{Then: []kv.Op{kv.Prefix(groupSizePrefix).Keys().First(len(sizeReads))}}, time.Second)
 	if err != nil {
 		return 0, err
 	}
@@ -177,7 +177,7 @@ func (l *Ledger) sparedBytes(ctx context.Context) (int64, error) {
 				res.Replies[i].Count++
 			}
 		}
-	} else if res, err = l.try(ctx, 0, kv.Txn{Then: sizeReads}, time.Second); err != nil {
+	} else if res, err = sp.conn.try(ctx, 0, kv.Txn{Then: sizeReads}, time.Second); err != nil {
 		return 0, err
 	}
 	_, bytes := spared(res.Replies)
@@ -191,7 +191,7 @@ func (l *Ledger) membersOn(ctx context.Context, owner IncarnationID, groups []st
 		for i, name := range names {
 			ops[i] = kv.Get(sandboxPrefix + name).At(rev)
 		}
-		res, err := l.read(ctx, ops...)
+		res, err := l.conn.read(ctx, ops...)
 		if err != nil {
 			return nil, err
 		}

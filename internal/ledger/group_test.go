@@ -25,7 +25,7 @@ func aloneAndInGroups(t *testing.T, test func(*testing.T, func(testing.TB) *fixt
 				f := setUp(t)
 				f.ungrouped = !grouped
 				if grouped {
-					f.BatchBytes /= GroupSize
+					f.conn.batchBytes /= GroupSize
 				}
 				return f
 			})
@@ -55,7 +55,7 @@ func (f *fixture) wantStored(t *testing.T, all []*Sandbox) {
 func TestDeepSiblingsShareOneRecordThroughAPreemption(t *testing.T) {
 	f := setUpOn(t, kvtest.New())
 	for range 200 {
-		upload := must(f.OpenUpload(f.ctx, f.a))
+		upload := must(f.Uploads.OpenUpload(f.ctx, f.a))
 		f.image.Root = rootIn(upload, f.image.Root.Packs...)
 		wantErr(t, "deepening", f.Commit(f.ctx, Commit{By: f.a, Upload: upload, Put: []Record{f.image}}), nil)
 	}
@@ -63,13 +63,13 @@ func TestDeepSiblingsShareOneRecordThroughAPreemption(t *testing.T) {
 	check := func(step string, errs ...error) {
 		wantErr(t, step, errors.Join(errs...), nil)
 		f.wantStored(t, children)
-		pairs := must(f.readOne(f.ctx, kv.Prefix(sandboxPrefix))).Pairs
+		pairs := must(f.conn.readOne(f.ctx, kv.Prefix(sandboxPrefix))).Pairs
 		if alone := len(must(children[0].encode())); len(pairs) != 1 || len(pairs[0].Value) > 2*alone {
 			t.Fatalf("after %s: %d records, the first of %d bytes; one child has %d", step, len(pairs), len(pairs[0].Value), alone)
 		}
 	}
 	check("the fork")
-	upload := must(f.OpenUpload(f.ctx, f.a))
+	upload := must(f.Uploads.OpenUpload(f.ctx, f.a))
 	check("the pause", f.putEach(f.a, upload, children, func(s *Sandbox) {
 		n, _ := childNumber(s.ID)
 		s.Incarnation, s.Root = "", rootIn(upload, append(s.Root.Packs, pack.ID{Upload: upload, Seq: uint32(1 + n)})...)
@@ -135,7 +135,7 @@ func TestNoWriteToAGroupIsLostOrRepeated(t *testing.T) {
 						if _, twice := spent.LoadOrStore(commits[i].Once, true); twice {
 							t.Error("a key was spent twice")
 						}
-					} else if !errors.Is(err, ErrConflict) && (!errors.Is(err, ErrRepeated) || !must(l.Spent(f.ctx, commits[i].Once))) {
+					} else if !errors.Is(err, ErrConflict) && (!errors.Is(err, ErrRepeated) || !must(l.Keys.Spent(f.ctx, commits[i].Once))) {
 						t.Error(err)
 					}
 				}
@@ -209,7 +209,7 @@ func TestOnlyARenewalLengthensAMembersLife(t *testing.T) {
 func TestARestoreRaisesEveryMembersGeneration(t *testing.T) {
 	f := setUpOn(t, kvtest.New())
 	children := f.fork(3, Sandbox{Incarnation: f.a.ID})
-	wantErr(t, "declaring", f.DeclareRestore(f.ctx, ""), nil)
+	wantErr(t, "declaring", f.Guard.DeclareRestore(f.ctx, ""), nil)
 	for i, s := range must(f.GetSandboxes(f.ctx, ids(children))) {
 		if s.Generation == 1 || !s.FromBackup {
 			t.Errorf("%#v", s)
@@ -221,10 +221,10 @@ func TestARestoreRaisesEveryMembersGeneration(t *testing.T) {
 func TestGroupsKeepRoomForTheirMembersToLeave(t *testing.T) {
 	f := setUp(t)
 	children := f.fork(GroupSize, Sandbox{Incarnation: f.a.ID, Spec: &api.Spec{Workdir: strings.Repeat("x", 5000)}})
-	f.WatchSpace(f.ctx)
-	f.space.mu.Lock()
-	defer f.space.mu.Unlock()
-	if least := int64((GroupSize - 1) * len(must(children[0].encode()))); f.space.spared < least || f.space.spared > 2*least {
-		t.Fatalf("room for %d bytes, and they need %d", f.space.spared, least)
+	f.Space.WatchSpace(f.ctx)
+	f.Space.mu.Lock()
+	defer f.Space.mu.Unlock()
+	if least := int64((GroupSize - 1) * len(must(children[0].encode()))); f.Space.spared < least || f.Space.spared > 2*least {
+		t.Fatalf("room for %d bytes, and they need %d", f.Space.spared, least)
 	}
 }

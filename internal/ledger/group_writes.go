@@ -143,7 +143,7 @@ func (l *Ledger) sendBundles() {
 			}
 			ctx, cancel := b.requests[0].ctx, context.CancelFunc(func() {})
 			if slices.ContainsFunc(b.requests, func(r *request) bool { return r.ctx.Done() != ctx.Done() }) {
-				ctx, cancel = whileWanted(l.closed, b.requests)
+				ctx, cancel = whileWanted(l.conn.closed, b.requests)
 			}
 			r := &request{change: ch, ctx: ctx, done: make(chan struct{})}
 			r.then = func() {
@@ -154,7 +154,7 @@ func (l *Ledger) sendBundles() {
 			sent = append(sent, r)
 		}
 		if len(sent) > 0 {
-			l.enqueue(sent)
+			l.conn.enqueue(sent)
 		}
 	}
 }

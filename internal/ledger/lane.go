@@ -35,11 +35,11 @@ type lane struct {
 }
 
 // send sets each request's outcome, or returns one error for them all.
-func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
+func (conn *connection) send(ctx context.Context, ln *lane, batch []*request) error {
 	// After a jump of the wall clock, a janitor may be tidying this very lane away.
 	doomed := slices.ContainsFunc(batch, func(r *request) bool { return len(r.writes) == 1 && r.writes[0].Key == ln.key })
 	if ln.key == "" || doomed || time.Since(ln.used) > laneIdle {
-		if err := l.openLane(ctx, ln); err != nil {
+		if err := conn.openLane(ctx, ln); err != nil {
 			return err
 		}
 	}
@@ -48,15 +48,15 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 	if witness != nil {
 		txn.Then = append(txn.Then, witness.raise()...)
 	}
-	res, unsure, err := l.sendUntilAnswered(ctx, txn)
+	res, unsure, err := conn.sendUntilAnswered(ctx, txn)
 	if rejection := err; errors.Is(rejection, kv.ErrRejected) {
 		if !unsure {
-			return l.sendSingly(ctx, ln, batch, rejection)
+			return conn.sendSingly(ctx, ln, batch, rejection)
 		}
 		// Another member of etcd may have taken an earlier try. A batch with no changes and no number shuts that out, or finds it.
-		if res, _, err = l.sendUntilAnswered(ctx, (&lane{key: ln.key, rev: ln.rev, used: ln.used}).txn(nil)); err == nil && res.Succeeded {
+		if res, _, err = conn.sendUntilAnswered(ctx, (&lane{key: ln.key, rev: ln.rev, used: ln.used}).txn(nil)); err == nil && res.Succeeded {
 			ln.rev = res.Rev
-			return l.sendSingly(ctx, ln, batch, rejection)
+			return conn.sendSingly(ctx, ln, batch, rejection)
 		}
 	}
 	if err != nil {
@@ -82,31 +82,31 @@ func (l *Ledger) send(ctx context.Context, ln *lane, batch []*request) error {
 		if unsure {
 			return errLaneGone
 		}
-		return l.send(ctx, ln, batch)
+		return conn.send(ctx, ln, batch)
 	}
 	ln.rev = now.Rev
 	if m.Batch != ln.batch {
 		// A batch that had been given up landed, so no try of this one can.
-		return l.send(ctx, ln, batch)
+		return conn.send(ctx, ln, batch)
 	}
-	return l.replay(ctx, ln, batch)
+	return conn.replay(ctx, ln, batch)
 }
 
 // sendSingly is send for a batch that etcd has rejected, so that only the change that is to blame fails.
-func (l *Ledger) sendSingly(ctx context.Context, ln *lane, batch []*request, rejection error) error {
+func (conn *connection) sendSingly(ctx context.Context, ln *lane, batch []*request, rejection error) error {
 	if len(batch) == 1 {
 		return invalid("%v", rejection)
 	}
 	for i := range batch {
-		l.sendPart(ctx, ln, batch[i:i+1])
+		conn.sendPart(ctx, ln, batch[i:i+1])
 	}
 	return nil
 }
 
 // sendUntilAnswered also reports whether any try went unanswered.
-func (l *Ledger) sendUntilAnswered(ctx context.Context, txn kv.Txn) (res kv.Result, unsure bool, err error) {
+func (conn *connection) sendUntilAnswered(ctx context.Context, txn kv.Txn) (res kv.Result, unsure bool, err error) {
 	for try := 0; ; try++ {
-		if res, err = l.try(ctx, try, txn, l.timeout(try)); err == nil || errors.Is(err, kv.ErrRejected) || ctx.Err() != nil {
+		if res, err = conn.try(ctx, try, txn, conn.timeout(try)); err == nil || errors.Is(err, kv.ErrRejected) || ctx.Err() != nil {
 			return res, try > 0, err
 		}
 	}
@@ -135,15 +135,15 @@ func (ln *lane) txn(batch []*request) kv.Txn {
 // openLane creates a key for ln. No batch is ever guarded by a key's absence,
 // which could come true again. This is also where an emptied etcd is noticed,
 // as no write gets past it.
-func (l *Ledger) openLane(ctx context.Context, ln *lane) error {
+func (conn *connection) openLane(ctx context.Context, ln *lane) error {
 	*ln = lane{name: DeriveID(ln.name), used: time.Now()}
 	key := lanePrefix + ln.name
 	reads := []kv.Op{kv.Get(key), kv.Get(clusterKey)}
-	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Absent(key)}, Then: append(slices.Clone(reads), kv.Put(key, ln.value())), Else: reads})
+	res, err := conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Absent(key)}, Then: append(slices.Clone(reads), kv.Put(key, ln.value())), Else: reads})
 	if err != nil {
 		return err
 	}
-	if err := l.checkCluster(res.Replies[1].One()); err != nil {
+	if err := conn.checkCluster(res.Replies[1].One()); err != nil {
 		return err
 	}
 	ln.key, ln.rev = key, res.Replies[0].One().Rev
@@ -157,8 +157,8 @@ func (l *Ledger) openLane(ctx context.Context, ln *lane) error {
 func (ln *lane) refusalKey(place int) string { return refusalPrefix + ln.name + strconv.Itoa(place) }
 
 // replay finds the outcomes of the lane's last batch, whose reply was lost. What was refused is sent again, to learn why.
-func (l *Ledger) replay(ctx context.Context, ln *lane, batch []*request) error {
-	res, err := l.read(ctx, kv.Get(ln.key).Keys(), kv.Prefix(refusalPrefix+ln.name).Keys())
+func (conn *connection) replay(ctx context.Context, ln *lane, batch []*request) error {
+	res, err := conn.read(ctx, kv.Get(ln.key).Keys(), kv.Prefix(refusalPrefix+ln.name).Keys())
 	if err != nil {
 		return fmt.Errorf("%w: %s", ErrUnknown, err.Error())
 	}
@@ -173,7 +173,7 @@ func (l *Ledger) replay(ctx context.Context, ln *lane, batch []*request) error {
 		}
 	}
 	if len(refused) > 0 {
-		l.sendPart(ctx, ln, refused)
+		conn.sendPart(ctx, ln, refused)
 	}
 	return nil
 }
@@ -181,8 +181,8 @@ func (l *Ledger) replay(ctx context.Context, ln *lane, batch []*request) error {
 var errLaneGone = fmt.Errorf("%w: its lane is gone", ErrUnknown)
 
 // sendPart is send for some of a batch, whose failure is not the others'.
-func (l *Ledger) sendPart(ctx context.Context, ln *lane, part []*request) {
-	if err := l.send(ctx, ln, part); err != nil {
+func (conn *connection) sendPart(ctx context.Context, ln *lane, part []*request) {
+	if err := conn.send(ctx, ln, part); err != nil {
 		for _, r := range part {
 			r.err = err
 		}
@@ -190,14 +190,14 @@ func (l *Ledger) sendPart(ctx context.Context, ln *lane, part []*request) {
 }
 
 // removeRefusals deletes the keys that outlive their lanes.
-func (l *Ledger) removeRefusals(ctx context.Context) error {
-	return l.sweep(ctx, kv.Prefix(refusalPrefix).Keys(), func(pairs []kv.Pair) error {
-		lanes, err := l.readOne(ctx, kv.Op{Key: lanePrefix, End: refusalPrefix}.Keys())
+func (conn *connection) removeRefusals(ctx context.Context) error {
+	return conn.sweep(ctx, kv.Prefix(refusalPrefix).Keys(), func(pairs []kv.Pair) error {
+		lanes, err := conn.readOne(ctx, kv.Op{Key: lanePrefix, End: refusalPrefix}.Keys())
 		if err != nil {
 			return err
 		}
 		open := revisions(lanes.Pairs)
-		return l.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
+		return conn.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
 			name := suffix(p.Key, refusalPrefix, 0)
 			return open[lanePrefix+name[:min(len(name), nameLen)]] != 0
 		}))

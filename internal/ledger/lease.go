@@ -58,7 +58,7 @@ func (e *Enrolment) RecordLease(ctx context.Context, inc *Incarnation, lease tim
 	ch := &change{hints: []string{rosterKey}}
 	ch.require(kv.Exists(beatPrefix+string(inc.ID)), &DeadError{inc.ID})
 	ch.put(memberPrefix+string(inc.ID), value)
-	return e.ledger.apply(ctx, ch)
+	return e.ledger.conn.apply(ctx, ch)
 }
 
 func (e *Enrolment) storeLease(ctx context.Context) error {

@@ -20,7 +20,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,38 +41,40 @@ type Config struct {
 	Provisional bool
 }
 
-// Ledger is a connection to one cluster's records. It is safe for concurrent use.
+// Ledger holds one cluster's records. It is safe for concurrent use. Its parts share its connection, and none calls back into it.
 type Ledger struct {
-	// BatchBytes is about how much goes into one transaction. Tests lower it, so
-	// that small forks take several.
-	BatchBytes int
+	Space    *Space
+	Keys     *IdempotencyKeys
+	Guard    *StoreGuard
+	Uploads  *Uploads
+	Accounts *Accounts
 
+	conn   *connection
+	groups groupWrites
 	// ungrouped is set by tests, to get a record for each sibling, as level 1 stored them.
 	ungrouped bool
-
-	store   kv.Store
-	cluster string
-	// lone says that etcd has one endpoint.
-	lone        bool
-	provisional atomic.Bool
-	// clusterRev is the revision at which clusterKey was last seen to be ours.
-	clusterRev atomic.Int64
-	level      atomic.Uint32
-	lanes      lanes
-	groups     groupWrites
-	space      space
-	proof      storeProof
 	// reading counts the records that a host is reading in bulk. It is nil for any other role.
 	reading atomic.Pointer[semaphore.Weighted]
 	// stampsSeen is the revision up to which Tidy has looked at the stamps.
 	stampsSeen atomic.Int64
-	// answered is how long after opened etcd last answered.
-	opened   time.Time
-	answered atomic.Int64
-	// closed ends with Close.
-	closed context.Context
-	close  context.CancelFunc
 }
+
+func newLedger(store kv.Store) *Ledger {
+	conn := newConnection(store)
+	space := &Space{conn: conn}
+	return &Ledger{
+		Space:    space,
+		Keys:     &IdempotencyKeys{conn: conn, space: space},
+		Guard:    &StoreGuard{conn: conn},
+		Uploads:  &Uploads{conn: conn},
+		Accounts: &Accounts{conn: conn},
+		conn:     conn,
+		groups:   groupWrites{busy: map[string]bool{}},
+	}
+}
+
+// SetBatchBytes sets about how much goes into one transaction. Tests lower it before any write, so that small forks take several.
+func (l *Ledger) SetBatchBytes(bytes int) { l.conn.batchBytes = bytes }
 
 // Open waits until etcd answers. In an empty one it starts a new cluster, at the top level.
 // It raises a cluster that is below level.Oldest, or fails with an *OlderRolesError if older roles still run there.
@@ -98,9 +99,7 @@ func OpenStore(ctx context.Context, store kv.Store) (*Ledger, error) {
 }
 
 func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
-	l := &Ledger{BatchBytes: maxBytes, store: store, lanes: lanes{name: randomName()}, opened: time.Now()}
-	l.groups.busy = map[string]bool{}
-	l.closed, l.close = context.WithCancel(context.Background())
+	l := newLedger(store)
 	members, several := store.(kv.Cluster)
 	if several = several && len(config.Endpoints) > 1; several {
 		if err := l.seekCluster(ctx, members, len(config.Endpoints)); err != nil {
@@ -109,27 +108,27 @@ func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 	}
 	// An etcd at its quota refuses a transaction that has a write in either branch, so the first only reads.
 	reads := []kv.Op{kv.Get(clusterKey), kv.Get(levelKey), kv.Get(provisionalKey)}
-	res, err := l.retry(ctx, kv.Txn{Then: reads})
+	res, err := l.conn.retry(ctx, kv.Txn{Then: reads})
 	if err == nil && res.Replies[0].One().Rev == 0 {
 		founding := append(bar(randomName(), level.Top), putLevel(level.Top))
 		if config.Provisional {
 			founding = append(founding, kv.Put(provisionalKey, nil))
 		}
-		res, err = l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Absent(clusterKey)}, Then: slices.Concat(founding, reads), Else: reads})
+		res, err = l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Absent(clusterKey)}, Then: slices.Concat(founding, reads), Else: reads})
 	}
 	if err == nil {
 		found := res.Replies[len(res.Replies)-len(reads):]
-		l.cluster, _ = decodeCluster(found[0].One())
-		l.clusterRev.Store(found[0].One().Rev)
-		l.noteLevel(found[1].One())
-		l.provisional.Store(found[2].One().Rev != 0)
-		err = l.checkCluster(found[0].One())
+		l.conn.cluster, _ = decodeCluster(found[0].One())
+		l.conn.clusterRev.Store(found[0].One().Rev)
+		l.conn.noteLevel(found[1].One())
+		l.conn.provisional.Store(found[2].One().Rev != 0)
+		err = l.conn.checkCluster(found[0].One())
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	if l.lone = len(config.Endpoints) == 1; several {
-		members.Expect(clusterKey, func(value []byte) bool { id, _ := decodeCluster(kv.Pair{Value: value}); return id == l.cluster })
+	if l.conn.lone = len(config.Endpoints) == 1; several {
+		members.Expect(clusterKey, func(value []byte) bool { id, _ := decodeCluster(kv.Pair{Value: value}); return id == l.conn.cluster })
 	}
 	if err := l.raiseToOldest(ctx); err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -138,87 +137,17 @@ func open(ctx context.Context, store kv.Store, config Config) (*Ledger, error) {
 }
 
 // ClusterID is the random name under which this cluster's packs lie.
-func (l *Ledger) ClusterID() string { return l.cluster }
+func (l *Ledger) ClusterID() string { return l.conn.cluster }
 
 // Close ends all calls. It retires no incarnation.
 func (l *Ledger) Close() error {
-	l.close()
-	return l.store.Close()
-}
-
-// tryTimeout is short, to leave a frozen member soon, until every member has
-// had a turn. Then it grows, so that an overloaded etcd still gets work done.
-func tryTimeout(try int) time.Duration { return longestTry >> max(2-try/3, 0) }
-
-const longestTry = 4 * time.Second
-
-// timeout is tryTimeout if there is another member to turn to. Asking a lone one again only adds to what has made it slow.
-func (l *Ledger) timeout(try int) time.Duration {
-	if l.lone {
-		return longestTry
-	}
-	return tryTimeout(try)
-}
-
-// try sends txn once, after a pause if it is not the first time.
-func (l *Ledger) try(ctx context.Context, try int, txn kv.Txn, timeout time.Duration) (kv.Result, error) {
-	if try > 0 {
-		if err := sleep(ctx, 5*time.Millisecond<<min(try, 6)); err != nil {
-			return kv.Result{}, err
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	res, err := l.store.Txn(ctx, txn)
-	if err == nil {
-		l.answered.Store(int64(time.Since(l.opened)))
-	}
-	return res, err
+	l.conn.close()
+	return l.conn.store.Close()
 }
 
 // Silence is how long ago etcd last answered anything. It means little unless somebody keeps asking, as WatchMembers does.
 func (l *Ledger) Silence() time.Duration {
-	return time.Since(l.opened) - time.Duration(l.answered.Load())
-}
-
-// retry is for transactions that do no harm if applied twice or late.
-func (l *Ledger) retry(ctx context.Context, txn kv.Txn) (kv.Result, error) {
-	return l.retryWithin(ctx, txn, l.timeout)
-}
-
-func (l *Ledger) retryWithin(ctx context.Context, txn kv.Txn, timeout func(try int) time.Duration) (kv.Result, error) {
-	for try := 0; ; try++ {
-		res, err := l.try(ctx, try, txn, timeout(try))
-		if err == nil || errors.Is(err, kv.ErrRejected) || errors.Is(err, kv.ErrCompacted) {
-			return res, err
-		}
-		if ctx.Err() != nil || l.closed.Err() != nil {
-			return res, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(ctx.Err(), err))
-		}
-	}
-}
-
-// read runs at most kv.MaxOps reads at one revision.
-func (l *Ledger) read(ctx context.Context, ops ...kv.Op) (kv.Result, error) {
-	// An etcd that has lost its data must not pass for a cluster with nothing in it.
-	for {
-		res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(clusterKey, l.clusterRev.Load())}, Then: ops, Else: []kv.Op{kv.Get(clusterKey)}})
-		if err != nil || res.Succeeded {
-			return res, err
-		}
-		if err := l.checkCluster(res.Replies[0].One()); err != nil {
-			return kv.Result{}, err
-		}
-		l.clusterRev.Store(res.Replies[0].One().Rev) // the level has been raised
-	}
-}
-
-func (l *Ledger) readOne(ctx context.Context, op kv.Op) (kv.Reply, error) {
-	res, err := l.read(ctx, op)
-	if err != nil {
-		return kv.Reply{}, err
-	}
-	return res.Replies[0], nil
+	return time.Since(l.conn.opened) - time.Duration(l.conn.answered.Load())
 }
 
 // inChunks calls do on consecutive chunks of items, several at a time, with the

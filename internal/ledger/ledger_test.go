@@ -71,7 +71,7 @@ func setUpOn(t testing.TB, etcd kv.Store) *fixture {
 	f.Ledger = must(OpenStore(f.ctx, f.etcd))
 	t.Cleanup(func() { f.Close() })
 	f.a, f.b = must(f.Register(f.ctx, Member{Name: "a", Role: Host})), must(f.Register(f.ctx, Member{Name: "b", Role: Host}))
-	upload := must(f.OpenUpload(f.ctx, f.a))
+	upload := must(f.Uploads.OpenUpload(f.ctx, f.a))
 	f.image = &Image{Name: "base", Root: rootIn(upload)}
 	wantErr(t, "import", f.Commit(f.ctx, Commit{By: f.a, Upload: upload, CloseUpload: true, Put: []Record{f.image}}), nil)
 	return f
@@ -104,7 +104,7 @@ func (f *fixture) put(by *Incarnation, r Record) error {
 }
 
 func (f *fixture) count(prefix string) int {
-	return must(f.readOne(f.ctx, kv.Prefix(prefix).Count())).Count
+	return must(f.conn.readOne(f.ctx, kv.Prefix(prefix).Count())).Count
 }
 
 func ids(sandboxes []*Sandbox) (ids []string) {
@@ -116,7 +116,7 @@ func ids(sandboxes []*Sandbox) (ids []string) {
 
 func TestCommitRefersOnlyToHeldPacks(t *testing.T) {
 	f := setUp(t)
-	upload := must(f.OpenUpload(f.ctx, f.a))
+	upload := must(f.Uploads.OpenUpload(f.ctx, f.a))
 	s := &Snapshot{ID: "s", Root: rootIn(upload, f.image.Root.Packs...)}
 	c := Commit{By: f.a, Upload: upload, Put: []Record{s}}
 	wantErr(t, "no holder", f.Commit(f.ctx, c), ErrInvalid)
@@ -206,7 +206,7 @@ func TestMergedCommitsFailAlone(t *testing.T) {
 
 func testMergedCommits(t *testing.T, f *fixture, most int64) {
 	children := f.fork(500, Sandbox{Incarnation: f.a.ID})
-	upload := must(f.OpenUpload(f.ctx, f.a))
+	upload := must(f.Uploads.OpenUpload(f.ctx, f.a))
 	var commits []Commit
 	for i, s := range children {
 		if touched := *s; i%50 == 0 {
@@ -383,14 +383,14 @@ func TestPausedSandboxesDoNotExpire(t *testing.T) {
 
 func TestReservationsNeverOverdraw(t *testing.T) {
 	f := setUp(t)
-	wantErr(t, "without a capacity", f.Reserve(f.ctx, f.a, 1<<60, 0), nil)
-	wantErr(t, "capacity", f.SetCapacity(f.ctx, 1000), nil)
-	wantErr(t, "the first", f.Reserve(f.ctx, f.a, 600, 0), nil)
-	wantErr(t, "the second", f.Reserve(f.ctx, f.b, 600, 0), ErrFull)
-	wantErr(t, "a save", f.Reserve(f.ctx, f.a, 0, 500), nil)
-	wantErr(t, "before it is measured", f.Reserve(f.ctx, f.b, 600, 0), ErrFull)
-	wantErr(t, "measuring", f.Measure(f.ctx, func() (uint64, error) { return 300, nil }), nil)
-	if s := must(f.GetStorage(f.ctx)); s != (Storage{Capacity: 1000, Stored: 300}) {
+	wantErr(t, "without a capacity", f.Accounts.Reserve(f.ctx, f.a, 1<<60, 0), nil)
+	wantErr(t, "capacity", f.Accounts.SetCapacity(f.ctx, 1000), nil)
+	wantErr(t, "the first", f.Accounts.Reserve(f.ctx, f.a, 600, 0), nil)
+	wantErr(t, "the second", f.Accounts.Reserve(f.ctx, f.b, 600, 0), ErrFull)
+	wantErr(t, "a save", f.Accounts.Reserve(f.ctx, f.a, 0, 500), nil)
+	wantErr(t, "before it is measured", f.Accounts.Reserve(f.ctx, f.b, 600, 0), ErrFull)
+	wantErr(t, "measuring", f.Accounts.Measure(f.ctx, func() (uint64, error) { return 300, nil }), nil)
+	if s := must(f.Accounts.GetStorage(f.ctx)); s != (Storage{Capacity: 1000, Stored: 300}) {
 		t.Fatalf("%+v", s)
 	}
 	var calls sync.WaitGroup
@@ -398,13 +398,13 @@ func TestReservationsNeverOverdraw(t *testing.T) {
 	for range 20 {
 		host := must(f.Register(f.ctx, Member{}))
 		calls.Go(func() {
-			if f.Reserve(f.ctx, host, 100, 0) == nil {
+			if f.Accounts.Reserve(f.ctx, host, 100, 0) == nil {
 				granted.Add(1)
 			}
 		})
 	}
-	if calls.Wait(); granted.Load() > 7 || must(f.GetStorage(f.ctx)).Reserved != 100*uint64(granted.Load()) {
-		t.Fatalf("%d granted: %+v", granted.Load(), must(f.GetStorage(f.ctx)))
+	if calls.Wait(); granted.Load() > 7 || must(f.Accounts.GetStorage(f.ctx)).Reserved != 100*uint64(granted.Load()) {
+		t.Fatalf("%d granted: %+v", granted.Load(), must(f.Accounts.GetStorage(f.ctx)))
 	}
 }
 
@@ -414,8 +414,8 @@ func TestEmbeddedKeepsRecords(t *testing.T) {
 	for range 2 {
 		server := must(embedded.Start(t.Context(), embedded.Config{Dir: dir}))
 		l := must(Open(t.Context(), Config{Endpoints: server.Endpoints()}))
-		mark := must(l.GetStoreMark(t.Context()))
-		if must(l.MarkStore(t.Context(), must(blob.Open(t.Context(), t.TempDir())), Marks{StoreMark: mark, Top: mark.Count})); mark.Moved {
+		mark := must(l.Guard.GetStoreMark(t.Context()))
+		if must(l.Guard.MarkStore(t.Context(), must(blob.Open(t.Context(), t.TempDir())), Marks{StoreMark: mark, Top: mark.Count})); mark.Moved {
 			t.Error("a restart looks like a restore")
 		}
 		clusters = append(clusters, l.ClusterID())

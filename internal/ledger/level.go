@@ -71,9 +71,9 @@ func parseLevel(number string) level.Level {
 }
 
 // checkCluster fails unless clusterKey's pair is that of this ledger's cluster, and lets this build in.
-func (l *Ledger) checkCluster(p kv.Pair) error {
+func (conn *connection) checkCluster(p kv.Pair) error {
 	switch id, least := decodeCluster(p); {
-	case id != l.cluster:
+	case id != conn.cluster:
 		return ErrWrongCluster
 	case least > level.Top:
 		return fmt.Errorf("%w; it has level %d, and the cluster %d", ErrTooOld, level.Top, least)
@@ -83,22 +83,24 @@ func (l *Ledger) checkCluster(p kv.Pair) error {
 
 // Level is the cluster's level, as far as this build has it, and at least level.Oldest. It never falls, and never waits. It lags by at most a
 // renewal or a refresh of Members, which is safe: every build reads the levels below.
-func (l *Ledger) Level() level.Level { return level.Level(l.level.Load()) }
+func (l *Ledger) Level() level.Level { return l.conn.knownLevel() }
+
+func (conn *connection) knownLevel() level.Level { return level.Level(conn.level.Load()) }
 
 // noteLevel takes in levelKey's pair, and returns the level that it has.
-func (l *Ledger) noteLevel(p kv.Pair) level.Level {
+func (conn *connection) noteLevel(p kv.Pair) level.Level {
 	n, _ := binary.Uvarint(p.Value)
 	found := max(level.Level(n), level.One)
-	for known := l.Level(); known < min(found, level.Top); known = l.Level() {
-		l.level.CompareAndSwap(uint32(known), uint32(min(found, level.Top)))
+	for known := conn.knownLevel(); known < min(found, level.Top); known = conn.knownLevel() {
+		conn.level.CompareAndSwap(uint32(known), uint32(min(found, level.Top)))
 	}
 	return found
 }
 
 // GetLevel reads the cluster's level. After a restore of etcd it can be below Level.
 func (l *Ledger) GetLevel(ctx context.Context) (level.Level, error) {
-	reply, err := l.readOne(ctx, kv.Get(levelKey))
-	return l.noteLevel(reply.One()), err
+	reply, err := l.conn.readOne(ctx, kv.Get(levelKey))
+	return l.conn.noteLevel(reply.One()), err
 }
 
 // RaiseLevel raises the cluster's level to level.Top, for good. Once it has returned, no older build can write a record,
@@ -138,12 +140,12 @@ func (l *Ledger) raiseToOldest(ctx context.Context) error {
 
 // raise asks permit, unless the older builds have been barred already.
 func (l *Ledger) raise(ctx context.Context, to level.Level, permit func() error) error {
-	res, err := l.read(ctx, kv.Get(clusterKey), kv.Get(levelKey))
+	res, err := l.conn.read(ctx, kv.Get(clusterKey), kv.Get(levelKey))
 	if err != nil {
 		return err
 	}
 	cluster := res.Replies[0].One()
-	if err := l.checkCluster(cluster); err != nil || l.noteLevel(res.Replies[1].One()) >= to {
+	if err := l.conn.checkCluster(cluster); err != nil || l.conn.noteLevel(res.Replies[1].One()) >= to {
 		return err
 	}
 	// The bar is written only once, so that roles which start together do not make each other begin again.
@@ -152,9 +154,9 @@ func (l *Ledger) raise(ctx context.Context, to level.Level, permit func() error)
 		if err := permit(); err != nil {
 			return err
 		}
-		barring := &change{writes: bar(l.cluster, to), hints: []string{rosterKey}}
+		barring := &change{writes: bar(l.conn.cluster, to), hints: []string{rosterKey}}
 		barring.require(kv.Unchanged(clusterKey, rev), ErrConflict)
-		rev, err = l.apply(ctx, barring)
+		rev, err = l.conn.apply(ctx, barring)
 	}
 	if err == nil {
 		err = l.closeOlderLanes(ctx, to)
@@ -165,7 +167,7 @@ func (l *Ledger) raise(ctx context.Context, to level.Level, permit func() error)
 	if err == nil {
 		raising := &change{writes: []kv.Op{putLevel(to)}, hints: []string{rosterKey}}
 		raising.require(kv.Unchanged(clusterKey, rev), ErrConflict)
-		_, err = l.apply(ctx, raising)
+		_, err = l.conn.apply(ctx, raising)
 	}
 	if errors.Is(err, ErrConflict) { // another is raising it too
 		return l.raise(ctx, to, permit)
@@ -184,7 +186,7 @@ func (l *Ledger) liveMembers(ctx context.Context) ([]Status, error) {
 
 // renewingMembers returns the live members that renew while it watches, which is for twice as long as a janitor would wait to fence them.
 func (l *Ledger) renewingMembers(ctx context.Context) ([]Status, error) {
-	began, err := l.read(ctx, kv.Get(rosterKey))
+	began, err := l.conn.read(ctx, kv.Get(rosterKey))
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +199,7 @@ func (l *Ledger) renewingMembers(ctx context.Context) ([]Status, error) {
 	if err := sleep(ctx, 2*FenceDelay(max(longest, ShortTerm))); err != nil {
 		return nil, err
 	}
-	beats, err := l.readOne(ctx, kv.Prefix(beatPrefix).Keys())
+	beats, err := l.conn.readOne(ctx, kv.Prefix(beatPrefix).Keys())
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +213,7 @@ func (l *Ledger) renewingMembers(ctx context.Context) ([]Status, error) {
 
 // refuseOlderRoles fails if any of members, or any gateway that has not been shut out already, lacks a level.
 func (l *Ledger) refuseOlderRoles(ctx context.Context, to level.Level, members []Status) error {
-	gateways, err := l.readOne(ctx, kv.Prefix(gatewayPrefix))
+	gateways, err := l.conn.readOne(ctx, kv.Prefix(gatewayPrefix))
 	if err != nil {
 		return err
 	}
@@ -239,7 +241,7 @@ func (l *Ledger) refuseOlderRoles(ctx context.Context, to level.Level, members [
 // closeOlderLanes ends the writes of older builds, those in flight too. They can open no more lanes.
 // It overwrites their keys, as a late try at opening one would make a deleted key again.
 func (l *Ledger) closeOlderLanes(ctx context.Context, to level.Level) error {
-	return l.eachPage(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
+	return l.conn.eachPage(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
 		var changes []*change
 		for _, p := range pairs {
 			var m recordpb.Lane
@@ -249,7 +251,7 @@ func (l *Ledger) closeOlderLanes(ctx context.Context, to level.Level) error {
 				changes = append(changes, ch)
 			}
 		}
-		return errors.Join(l.applyEach(ctx, changes)...)
+		return errors.Join(l.conn.applyEach(ctx, changes)...)
 	})
 }
 
@@ -266,5 +268,5 @@ func (l *Ledger) markOlderDead(ctx context.Context, to level.Level) error {
 			return err
 		}
 	}
-	return unlessConflict(l.applyEach(ctx, changes)) // a conflict means that it is dead or fenced already
+	return unlessConflict(l.conn.applyEach(ctx, changes)) // a conflict means that it is dead or fenced already
 }

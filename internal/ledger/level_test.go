@@ -63,7 +63,7 @@ func TestRaisingTheLevelClosesOnlyOlderLanesAndMembers(t *testing.T) {
 	if older, ok := errors.AsType[*OlderRolesError](gateway.RaiseLevel(ctx, false)); !ok || fmt.Sprint(older.Roles) != "[host elder]" || gateway.Level() != level.Oldest {
 		t.Fatalf("it gives %v, at level %d", older, gateway.Level())
 	}
-	lane := host.lanes.idle[0].key
+	lane := host.conn.lanes.idle[0].key
 	for range 2 {
 		if err := gateway.RaiseLevel(ctx, true); err != nil {
 			t.Fatal(err)
@@ -75,8 +75,8 @@ func TestRaisingTheLevelClosesOnlyOlderLanesAndMembers(t *testing.T) {
 	if old := must(gateway.GetMember(ctx, "old")); old.State != Dead {
 		t.Errorf("the old host is %v", old.State)
 	}
-	must(host.OpenUpload(ctx, self))
-	if err := host.Renew(ctx, self, nil); err != nil || host.Level() != level.Top || host.lanes.idle[0].key != lane {
+	must(host.Uploads.OpenUpload(ctx, self))
+	if err := host.Renew(ctx, self, nil); err != nil || host.Level() != level.Top || host.conn.lanes.idle[0].key != lane {
 		t.Errorf("the new host is at level %d, or has lost its lane: %v", host.Level(), err)
 	}
 	if later := must(OpenStore(ctx, etcd)); later.ClusterID() != "id" || later.Level() != level.Top {
@@ -90,7 +90,7 @@ func TestABuildBelowTheClustersLevelDoesNothing(t *testing.T) {
 	must(etcd.Txn(ctx, kv.Txn{Then: []kv.Op{kv.Put(clusterKey, fmt.Append(nil, running.ClusterID(), barSeparator, level.Top+1))}}))
 	_, registering := running.Register(ctx, Member{Name: "a", Role: Janitor})
 	_, reading := running.ReadRoots(ctx, 0, nil)
-	_, marking := running.GetStoreMark(ctx)
+	_, marking := running.Guard.GetStoreMark(ctx)
 	_, opening := OpenStore(ctx, etcd)
 	for _, err := range []error{registering, reading, marking, opening} {
 		if !errors.Is(err, ErrTooOld) {

@@ -143,7 +143,7 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.lanes.pace()
+	l.conn.lanes.pace()
 	if m.Role == Host {
 		l.reading.Store(semaphore.NewWeighted(hostReads))
 	}
@@ -156,11 +156,11 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 	}
 	ch.require(kv.Absent(floorKey), ErrConflict)
 	for {
-		if _, err = l.apply(ctx, ch); err == nil {
+		if _, err = l.conn.apply(ctx, ch); err == nil {
 			return inc, nil
 		}
 		if errors.Is(err, ErrConflict) {
-			err = l.VoidRestored(ctx)
+			err = l.Guard.VoidRestored(ctx)
 		}
 		if err != nil {
 			return nil, err
@@ -172,7 +172,7 @@ func (l *Ledger) Register(ctx context.Context, m Member) (*Incarnation, error) {
 // Term has passed since Renew was called. A *DeadError is final: kill every
 // sandbox and register again. After any other error, call it again.
 func (l *Ledger) Renew(ctx context.Context, inc *Incarnation, load *api.Load) error {
-	return l.renew(ctx, inc, load, l.timeout)
+	return l.renew(ctx, inc, load, l.conn.timeout)
 }
 
 // KeepRenewing begins a renewal every RenewInterval until ctx ends. They overlap, and each waits a whole short term
@@ -204,17 +204,17 @@ func (l *Ledger) renew(ctx context.Context, inc *Incarnation, load *api.Load, ti
 		Then: []kv.Op{kv.Put(key, mustMarshal(load)), kv.Get(key).Keys(), kv.Get(levelKey), kv.Get(storedMarkKey)},
 		Else: inc.whyForgotten(),
 	}
-	publication, asked := l.proof.newest.beginRenewal()
+	publication, asked := l.Guard.newest.beginRenewal()
 	txn.Then = slices.Concat(txn.Then, deletions, publication, []kv.Op{kv.Get(savedKey)})
-	res, err := l.retryWithin(ctx, txn, timeout)
+	res, err := l.conn.retryWithin(ctx, txn, timeout)
 	if err != nil {
 		return err
 	}
 	if !res.Succeeded {
 		return l.forgotten(ctx, inc, res.Replies)
 	}
-	l.noteLevel(res.Replies[2].One())
-	l.proof.newest.note(asked, res.Replies[3].One(), res.Replies[len(res.Replies)-1].One())
+	l.conn.noteLevel(res.Replies[2].One())
+	l.Guard.newest.note(asked, res.Replies[3].One(), res.Replies[len(res.Replies)-1].One())
 	inc.noteClosed(abandoned)
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
@@ -241,11 +241,11 @@ func (inc *Incarnation) whyForgotten() []kv.Op {
 func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, why []kv.Reply) (err error) {
 	beat, cluster := why[0].One(), why[1].One()
 	// A member may be empty for a while, and any role that starts on it leaves a provisional cluster there.
-	if id, _ := decodeCluster(cluster); cluster.Rev == 0 || id != l.cluster && why[2].One().Rev != 0 {
+	if id, _ := decodeCluster(cluster); cluster.Rev == 0 || id != l.conn.cluster && why[2].One().Rev != 0 {
 		return fmt.Errorf("%w: the member that has answered holds no cluster", ErrUnavailable)
 	}
 	if beat.Rev != 0 {
-		err = l.declareRestored(ctx, 0, kv.Exists(beat.Key), "")
+		err = l.Guard.declareRestored(ctx, 0, kv.Exists(beat.Key), "")
 	}
 	return errors.Join(&DeadError{inc.ID}, err)
 }
@@ -253,10 +253,10 @@ func (l *Ledger) forgotten(ctx context.Context, inc *Incarnation, why []kv.Reply
 // Retire fences an incarnation at once. The caller must know that none of its
 // sandboxes runs: it is that incarnation, or the warden that killed them.
 func (l *Ledger) Retire(ctx context.Context, id IncarnationID) error {
-	if _, err := l.apply(ctx, fence(id)); err != nil {
+	if _, err := l.conn.apply(ctx, fence(id)); err != nil {
 		return err
 	}
-	return l.closeUploadsOf(ctx, id)
+	return l.Uploads.closeUploadsOf(ctx, id)
 }
 
 func fence(id IncarnationID) *change {
@@ -282,7 +282,7 @@ func (l *Ledger) markEachDead(ctx context.Context, members []Status) (outcomes [
 		}
 		changes[i].require(kv.Unchanged(beatPrefix+string(s.ID), s.Beat), ErrConflict)
 	}
-	return l.applyEach(ctx, changes), nil
+	return l.conn.applyEach(ctx, changes), nil
 }
 
 func markDead(s Status) (*change, error) {
@@ -310,7 +310,7 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 	// The members are read meanwhile, since each trip to a slow etcd delays the failover.
 	present, refreshed := l.NewPeers(), make(chan error, 1)
 	go func() { refreshed <- present.Refresh(ctx) }()
-	if err := errors.Join(l.closeOrphanedUploads(ctx), <-refreshed); err != nil {
+	if err := errors.Join(l.Uploads.closeOrphanedUploads(ctx), <-refreshed); err != nil {
 		return err
 	}
 	changes := make([]*change, len(members))
@@ -318,12 +318,12 @@ func (l *Ledger) Fence(ctx context.Context, members ...Status) error {
 		changes[i] = fence(s.ID)
 		noteMissing(changes[i], s, present.List())
 	}
-	return errors.Join(l.applyEach(ctx, changes)...)
+	return errors.Join(l.conn.applyEach(ctx, changes)...)
 }
 
 // GetMember returns an incarnation's status, without its load.
 func (l *Ledger) GetMember(ctx context.Context, id IncarnationID) (Status, error) {
-	res, err := l.read(ctx, kv.Get(memberPrefix+string(id)), kv.Get(beatPrefix+string(id)).Keys(), kv.Get(suspectPrefix+string(id)))
+	res, err := l.conn.read(ctx, kv.Get(memberPrefix+string(id)), kv.Get(beatPrefix+string(id)).Keys(), kv.Get(suspectPrefix+string(id)))
 	if err != nil || res.Replies[0].One().Rev == 0 {
 		return Status{ID: id}, err
 	}

@@ -69,7 +69,7 @@ func (o *OwnHosts) List(ctx context.Context) (hosts []Status, err error) {
 }
 
 func (o *OwnHosts) renewed(ctx context.Context) (map[IncarnationID]bool, error) {
-	beats, err := o.members.ledger.readOne(ctx, kv.Prefix(beatPrefix).Keys())
+	beats, err := o.members.ledger.conn.readOne(ctx, kv.Prefix(beatPrefix).Keys())
 	renewed := map[IncarnationID]bool{}
 	for _, beat := range beats.Pairs {
 		renewed[IncarnationID(suffix(beat.Key, beatPrefix, 0))] = beat.Rev > o.began

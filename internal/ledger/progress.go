@@ -17,7 +17,7 @@ type Progress struct {
 
 // GetProgress reads that.
 func (l *Ledger) GetProgress(ctx context.Context) (Progress, error) {
-	res, err := l.read(ctx, kv.Get(eraKey), kv.Get(servedKey))
+	res, err := l.conn.read(ctx, kv.Get(eraKey), kv.Get(servedKey))
 	if err != nil {
 		return Progress{}, err
 	}

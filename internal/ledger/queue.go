@@ -78,12 +78,12 @@ type lanes struct {
 }
 
 // apply makes c exactly once or not at all, and returns the revision.
-func (l *Ledger) apply(ctx context.Context, c *change) (int64, error) {
+func (conn *connection) apply(ctx context.Context, c *change) (int64, error) {
 	if ctx.Value(unhurriedKey{}) != nil {
-		return l.ride(ctx, c)
+		return conn.ride(ctx, c)
 	}
-	requests := l.submit(ctx, c)
-	return l.wait(requests[0])
+	requests := conn.submit(ctx, c)
+	return conn.wait(requests[0])
 }
 
 // riderWait is how long an unhurried change waits for another's transaction.
@@ -96,39 +96,39 @@ func Unhurried(ctx context.Context) context.Context {
 	return context.WithValue(ctx, unhurriedKey{}, true)
 }
 
-func (l *Ledger) ride(ctx context.Context, c *change) (int64, error) {
+func (conn *connection) ride(ctx context.Context, c *change) (int64, error) {
 	c.bytes = 0 // it must not fill a window, and so go alone
-	q, r := &l.lanes, &request{change: c, ctx: ctx, done: make(chan struct{})}
+	q, r := &conn.lanes, &request{change: c, ctx: ctx, done: make(chan struct{})}
 	q.mu.Lock()
 	q.riders = append(q.riders, r)
 	q.mu.Unlock()
-	timer := time.AfterFunc(riderWait, func() { l.enqueue(nil) })
+	timer := time.AfterFunc(riderWait, func() { conn.enqueue(nil) })
 	defer timer.Stop()
-	return l.wait(r)
+	return conn.wait(r)
 }
 
 // applyEach is apply for many changes that have nothing to do with each other.
-func (l *Ledger) applyEach(ctx context.Context, changes []*change) []error {
+func (conn *connection) applyEach(ctx context.Context, changes []*change) []error {
 	errs := make([]error, len(changes))
-	for i, r := range l.submit(ctx, changes...) {
-		_, errs[i] = l.wait(r)
+	for i, r := range conn.submit(ctx, changes...) {
+		_, errs[i] = conn.wait(r)
 	}
 	return errs
 }
 
-func (l *Ledger) submit(ctx context.Context, changes ...*change) []*request {
+func (conn *connection) submit(ctx context.Context, changes ...*change) []*request {
 	requests := make([]*request, len(changes))
 	for i, c := range changes {
 		requests[i] = &request{change: c, ctx: ctx, done: make(chan struct{})}
 	}
 	if len(requests) > 0 { // or riders would go alone
-		l.enqueue(requests)
+		conn.enqueue(requests)
 	}
 	return requests
 }
 
-func (l *Ledger) enqueue(requests []*request) {
-	q := &l.lanes
+func (conn *connection) enqueue(requests []*request) {
+	q := &conn.lanes
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.queue, q.riders = append(q.queue, q.riders...), nil
@@ -139,7 +139,7 @@ func (l *Ledger) enqueue(requests []*request) {
 			q.queue = append(q.queue, r)
 		}
 	}
-	l.dispatchLocked()
+	conn.dispatchLocked()
 }
 
 // dropLocked ends a request that has not been sent.
@@ -150,13 +150,13 @@ func (r *request) dropLocked(err error) {
 }
 
 // dispatchLocked sends as much of the queue as lanes and the window allow.
-func (l *Ledger) dispatchLocked() {
-	q := &l.lanes
+func (conn *connection) dispatchLocked() {
+	q := &conn.lanes
 	if time.Now().Before(q.rested) {
 		return
 	}
 	for q.busy < maxLanes && (q.window == 0 || q.flying <= q.window/2) {
-		limit := l.BatchBytes
+		limit := conn.batchBytes
 		if q.window > 0 {
 			limit = min(limit, q.window-q.flying)
 		}
@@ -171,16 +171,16 @@ func (l *Ledger) dispatchLocked() {
 			q.idle = append(q.idle, &lane{name: DeriveID(q.name, strconv.Itoa(q.busy))})
 		}
 		last := len(q.idle) - 1
-		go l.drive(q.idle[last], batch, bytes)
+		go conn.drive(q.idle[last], batch, bytes)
 		q.idle, q.busy, q.flying = q.idle[:last], q.busy+1, q.flying+bytes
 	}
 }
 
 // WriteOnlyIf has each change fail as ErrUnavailable if check does, just before it would be sent.
 func (l *Ledger) WriteOnlyIf(check func() error) {
-	l.lanes.mu.Lock()
-	defer l.lanes.mu.Unlock()
-	l.lanes.mayWrite = check
+	l.conn.lanes.mu.Lock()
+	defer l.conn.lanes.mu.Unlock()
+	l.conn.lanes.mayWrite = check
 }
 
 func (q *lanes) mayWriteLocked() error {
@@ -214,8 +214,8 @@ func (q *lanes) adjustLocked(bytes int, took time.Duration) {
 }
 
 // restLocked begins a rest if etcd has been slow for a second time lately. Once may be an election.
-func (l *Ledger) restLocked(took time.Duration) {
-	q, now := &l.lanes, time.Now()
+func (conn *connection) restLocked(took time.Duration) {
+	q, now := &conn.lanes, time.Now()
 	longestRest := restEach * time.Duration(q.members.Load())
 	switch excess := took - q.fastest - congested; {
 	case q.window == 0 || now.Before(q.rested):
@@ -236,12 +236,12 @@ func (l *Ledger) restLocked(took time.Duration) {
 		time.AfterFunc(rest, func() {
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			l.dispatchLocked()
+			conn.dispatchLocked()
 		})
 	}
 }
 
-func (l *Ledger) wait(r *request) (int64, error) {
+func (conn *connection) wait(r *request) (int64, error) {
 	select {
 	case <-r.done:
 	case <-r.ctx.Done():
@@ -251,7 +251,7 @@ func (l *Ledger) wait(r *request) (int64, error) {
 		return r.rev, r.err
 	default:
 	}
-	q := &l.lanes
+	q := &conn.lanes
 	q.mu.Lock()
 	queued, batch := slices.Index(q.queue, r), r.batch
 	if queued >= 0 {
@@ -309,18 +309,18 @@ func (q *lanes) takeLocked(limit int) (batch []*request, bytes int) {
 }
 
 // drive sends a batch down ln, and then makes way for the next.
-func (l *Ledger) drive(ln *lane, batch []*request, bytes int) {
-	ctx, cancel := whileWanted(l.closed, batch)
+func (conn *connection) drive(ln *lane, batch []*request, bytes int) {
+	ctx, cancel := whileWanted(conn.closed, batch)
 	defer cancel()
 	began := time.Now()
-	err := l.send(ctx, ln, batch)
+	err := conn.send(ctx, ln, batch)
 
-	q := &l.lanes
+	q := &conn.lanes
 	q.mu.Lock()
 	q.idle, q.busy, q.flying = append(q.idle, ln), q.busy-1, q.flying-bytes
 	q.adjustLocked(bytes, time.Since(began))
-	l.restLocked(time.Since(began))
-	l.dispatchLocked()
+	conn.restLocked(time.Since(began))
+	conn.dispatchLocked()
 	q.mu.Unlock()
 	for _, r := range batch {
 		if err != nil {

@@ -31,7 +31,7 @@ const hostReads = 32
 // at the same revision.
 func (l *Ledger) readSandboxes(ctx context.Context, ops []kv.Op, visit func(op int, s *Sandbox)) ([]kv.Reply, error) {
 	asked := time.Now()
-	res, err := l.read(ctx, append(slices.Clip(ops), kv.Prefix(pendingPrefix).Keys())...)
+	res, err := l.conn.read(ctx, append(slices.Clip(ops), kv.Prefix(pendingPrefix).Keys())...)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +136,7 @@ func (l *Ledger) GetSandbox(ctx context.Context, id string) (*Sandbox, error) {
 // incarnation. Some may belong to a pending fork, and have no record yet.
 func (l *Ledger) OwnedBy(ctx context.Context, id IncarnationID) ([]string, error) {
 	prefix := ownerPrefix + string(id)
-	res, err := l.read(ctx, kv.Prefix(prefix).Keys())
+	res, err := l.conn.read(ctx, kv.Prefix(prefix).Keys())
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +152,7 @@ func (l *Ledger) OwnedBy(ctx context.Context, id IncarnationID) ([]string, error
 
 // readIndex returns the suffixes of the keys that op reads.
 func (l *Ledger) readIndex(ctx context.Context, op kv.Op, prefix string) ([]string, error) {
-	reply, err := l.readOne(ctx, op.Keys())
+	reply, err := l.conn.readOne(ctx, op.Keys())
 	return suffixes(reply.Pairs, prefix, 0), err
 }
 
@@ -182,7 +182,7 @@ func (l *Ledger) rarest(ctx context.Context, prefix string, labels map[string]st
 	for i := range ops {
 		ops[i] = kv.Prefix(prefix + hashes[i]).Count()
 	}
-	res, err := l.read(ctx, ops...)
+	res, err := l.conn.read(ctx, ops...)
 	best := 0
 	for i, reply := range res.Replies {
 		if reply.Count < res.Replies[best].Count {
@@ -283,7 +283,7 @@ func (l *Ledger) nextRanges(ctx context.Context, index *familyIndex, after strin
 		families = families.After(index.prefix + after)
 	}
 	if index.ahead = slices.DeleteFunc(index.ahead, func(p kv.Pair) bool { return p.Key < families.Key }); len(index.ahead) == 0 {
-		reply, err := l.readOne(ctx, families)
+		reply, err := l.conn.readOne(ctx, families)
 		if err != nil {
 			return nil, "", err
 		}
@@ -317,7 +317,7 @@ func getAll[R any](ctx context.Context, l *Ledger, prefix string, names []string
 		for i, name := range chunk {
 			ops[i] = kv.Get(prefix + name)
 		}
-		res, err := l.read(ctx, ops...)
+		res, err := l.conn.read(ctx, ops...)
 		if err != nil {
 			return nil, err
 		}
@@ -406,13 +406,13 @@ func (l *Ledger) ListImages(ctx context.Context) ([]*Image, error) {
 
 // ImagesStamp changes whenever an image is written or deleted.
 func (l *Ledger) ImagesStamp(ctx context.Context) (string, error) {
-	reply, err := l.readOne(ctx, kv.Get(imagesKey))
+	reply, err := l.conn.readOne(ctx, kv.Get(imagesKey))
 	return string(reply.One().Value), err
 }
 
 // ListImagesWithPrefix returns the images whose names begin with prefix, in order of name.
 func (l *Ledger) ListImagesWithPrefix(ctx context.Context, prefix string) ([]*Image, error) {
-	reply, err := l.readOne(ctx, kv.Prefix(imagePrefix+prefix))
+	reply, err := l.conn.readOne(ctx, kv.Prefix(imagePrefix+prefix))
 	if err != nil {
 		return nil, err
 	}
@@ -427,11 +427,11 @@ type Counts struct {
 
 // Count walks etcd's index in memory, and reads no record.
 func (l *Ledger) Count(ctx context.Context) (Counts, error) {
-	boxes, err := l.read(ctx, append([]kv.Op{kv.Prefix(sandboxPrefix).Count(), kv.Prefix(tombstonePrefix).Count()}, sizeReads...)...)
+	boxes, err := l.conn.read(ctx, append([]kv.Op{kv.Prefix(sandboxPrefix).Count(), kv.Prefix(tombstonePrefix).Count()}, sizeReads...)...)
 	if err != nil {
 		return Counts{}, err
 	}
-	others, err := l.read(ctx, kv.Prefix(snapshotPrefix).Count(), kv.Prefix(imagePrefix).Count(), kv.Prefix(uploadPrefix).Count())
+	others, err := l.conn.read(ctx, kv.Prefix(snapshotPrefix).Count(), kv.Prefix(imagePrefix).Count(), kv.Prefix(uploadPrefix).Count())
 	if err != nil {
 		return Counts{}, err
 	}

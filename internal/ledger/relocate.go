@@ -15,7 +15,7 @@ import (
 func (l *Ledger) Relocate(ctx context.Context, m StoreMark, moved func(snapshot.Root) (snapshot.Root, bool)) error {
 	var errs []error
 	for _, prefix := range []string{imagePrefix, snapshotPrefix, sandboxPrefix} {
-		errs = append(errs, l.sweep(ctx, kv.Prefix(prefix), func(pairs []kv.Pair) error { return l.relocate(ctx, m, pairs, moved) }))
+		errs = append(errs, l.conn.sweep(ctx, kv.Prefix(prefix), func(pairs []kv.Pair) error { return l.relocate(ctx, m, pairs, moved) }))
 	}
 	return errors.Join(errs...)
 }
@@ -58,13 +58,13 @@ func (l *Ledger) relocate(ctx context.Context, m StoreMark, pairs []kv.Pair, mov
 		}
 		changes = append(changes, ch)
 	}
-	errs := l.applyEach(ctx, changes)
+	errs := l.conn.applyEach(ctx, changes)
 	for i, err := range errs {
 		if !errors.Is(err, errRewritten) {
 			continue
 		}
 		var now kv.Reply
-		if now, errs[i] = l.readOne(ctx, kv.Get(changes[i].guards[0].Key)); errs[i] == nil {
+		if now, errs[i] = l.conn.readOne(ctx, kv.Get(changes[i].guards[0].Key)); errs[i] == nil {
 			errs[i] = l.relocate(ctx, m, now.Pairs, moved)
 		}
 	}

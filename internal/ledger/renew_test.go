@@ -105,7 +105,7 @@ func TestRenewalsDoNotWaitBehindAPreemption(t *testing.T) {
 		var ledgers []*Ledger
 		for range hosts {
 			l := must(OpenStore(ctx, etcd))
-			l.lanes.members.Store(1000)
+			l.conn.lanes.members.Store(1000)
 			go ts.keep(ctx, l, must(l.Register(ctx, Member{Role: Host})))
 			ledgers = append(ledgers, l)
 		}
@@ -119,7 +119,7 @@ func TestRenewalsDoNotWaitBehindAPreemption(t *testing.T) {
 						changes[i] = new(change)
 						changes[i].put(sandboxPrefix+strconv.Itoa(host*each+first+i), make([]byte, 400))
 					}
-					for _, err := range l.applyEach(ctx, changes) {
+					for _, err := range l.conn.applyEach(ctx, changes) {
 						if err != nil {
 							t.Error(err)
 						}

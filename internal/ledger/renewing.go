@@ -12,14 +12,14 @@ const spareBeats = 8
 
 // Renewing watches the members for a few seconds. Of those that renew, it returns at least how old the oldest was before that, and the hosts.
 func (l *Ledger) Renewing(ctx context.Context) (oldest time.Duration, hosts []IncarnationID, err error) {
-	before, err := l.read(ctx, kv.Prefix(beatPrefix).Count())
+	before, err := l.conn.read(ctx, kv.Prefix(beatPrefix).Count())
 	if err != nil || before.Replies[0].Count == 0 {
 		return 0, nil, err
 	}
 	if err := sleep(ctx, 5*RenewInterval/2); err != nil {
 		return 0, nil, err
 	}
-	beats, err := l.readOne(ctx, kv.Prefix(beatPrefix).Keys())
+	beats, err := l.conn.readOne(ctx, kv.Prefix(beatPrefix).Keys())
 	if err != nil {
 		return 0, nil, err
 	}

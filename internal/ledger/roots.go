@@ -65,11 +65,11 @@ func (l *Ledger) ReadRoots(ctx context.Context, rev int64, visit func(Record)) (
 
 // readUnfinished reads the roots that are not records, and names the families that are hidden.
 func (l *Ledger) readUnfinished(ctx context.Context, rev int64) (roots *Roots, hidden map[string]bool, err error) {
-	res, err := l.read(ctx, kv.Get(clusterKey).At(rev), kv.Prefix(uploadPrefix).Keys().At(rev), kv.Prefix(pendingPrefix).At(rev))
+	res, err := l.conn.read(ctx, kv.Get(clusterKey).At(rev), kv.Prefix(uploadPrefix).Keys().At(rev), kv.Prefix(pendingPrefix).At(rev))
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := l.checkCluster(res.Replies[0].One()); err != nil {
+	if err := l.conn.checkCluster(res.Replies[0].One()); err != nil {
 		return nil, nil, err
 	}
 	if rev == 0 {
@@ -144,7 +144,7 @@ func (l *Ledger) scan(ctx context.Context, prefix string, rev int64, visit func(
 	all := kv.Prefix(prefix).At(rev).First(scanPage)
 	op, part, stride := all, 0, 0
 	for {
-		reply, err := l.readOne(ctx, op)
+		reply, err := l.conn.readOne(ctx, op)
 		if err != nil {
 			return err
 		}

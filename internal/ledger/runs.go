@@ -46,7 +46,7 @@ func decodeRun(p kv.Pair) (Run, error) {
 
 // Runs lists them all.
 func (l *Ledger) Runs(ctx context.Context) ([]Run, error) {
-	reply, err := l.readOne(ctx, kv.Prefix(runPrefix))
+	reply, err := l.conn.readOne(ctx, kv.Prefix(runPrefix))
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (l *Ledger) ForgetRun(ctx context.Context, name, once string) error {
 // setRun replaces a run with what edit returns, in the change that edit is given.
 func (l *Ledger) setRun(ctx context.Context, name string, edit func(was Run, ch *change) *recordpb.Run) error {
 	for {
-		reply, err := l.readOne(ctx, kv.Get(runKey(name)))
+		reply, err := l.conn.readOne(ctx, kv.Get(runKey(name)))
 		if err != nil {
 			return err
 		}
@@ -110,10 +110,10 @@ func (l *Ledger) setRun(ctx context.Context, name string, edit func(was Run, ch 
 		case was.record.Ending:
 			err = fmt.Errorf("%w: run %q has lapsed, and is being removed", ErrUnavailable, name)
 		case was.Rev == 0 && next != nil:
-			err = l.CheckSpace()
+			err = l.Space.CheckSpace()
 		}
 		if err == nil {
-			_, err = l.apply(ctx, ch.swapRun(name, was.Rev, next))
+			_, err = l.conn.apply(ctx, ch.swapRun(name, was.Rev, next))
 		}
 		if !errors.Is(err, ErrConflict) {
 			return err
@@ -144,10 +144,10 @@ func (l *Ledger) RemoveRun(ctx context.Context, r Run) error {
 			return err
 		}
 		if len(sandboxes)+len(snapshots) == 0 {
-			_, err = l.apply(ctx, new(change).swapRun(r.Name, r.Rev, nil))
+			_, err = l.conn.apply(ctx, new(change).swapRun(r.Name, r.Rev, nil))
 			return err
 		}
-		if r.Rev, err = l.apply(ctx, new(change).swapRun(r.Name, r.Rev, &recordpb.Run{Name: r.Name, Ending: true})); err != nil {
+		if r.Rev, err = l.conn.apply(ctx, new(change).swapRun(r.Name, r.Rev, &recordpb.Run{Name: r.Name, Ending: true})); err != nil {
 			return err
 		}
 		if err := errors.Join(l.destroyUnchanged(ctx, sandboxes), unlessConflict(l.deleteSnapshots(ctx, snapshots))); err != nil {
@@ -164,7 +164,7 @@ func (l *Ledger) DeleteSnapshots(ctx context.Context, labels map[string]string, 
 		ctx = WithWork(ctx)
 	}
 	if err == nil {
-		err = l.Spend(ctx, once, nil)
+		err = l.Keys.Spend(ctx, once, nil)
 	}
 	if errors.Is(err, ErrRepeated) {
 		records, _, err = l.ListSnapshots(ctx, labels, "", 1)

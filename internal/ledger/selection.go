@@ -28,7 +28,7 @@ func (l *Ledger) Select(kind, key string, labels map[string]string) Selection {
 
 // Close spends the call's key, unless another try has.
 func (c Selection) Close(ctx context.Context) error {
-	if err := c.l.Spend(ctx, c.once, nil); !errors.Is(err, ErrRepeated) {
+	if err := c.l.Keys.Spend(ctx, c.once, nil); !errors.Is(err, ErrRepeated) {
 		return err
 	}
 	return nil
@@ -40,7 +40,7 @@ func (c Selection) Keep(ctx context.Context, records []*Sandbox) ([]*Sandbox, er
 	if len(records) == 0 {
 		return nil, nil
 	}
-	spent, err := c.l.readSpent(ctx, c.once)
+	spent, err := c.l.Keys.readSpent(ctx, c.once)
 	if err != nil || spent.Rev == 0 {
 		return records, err
 	}
@@ -71,7 +71,7 @@ func (l *Ledger) madeAfter(ctx context.Context, keys []string, rev int64) (map[s
 		for i, key := range keys {
 			ops[i] = kv.Get(key)
 		}
-		res, err := l.read(ctx, ops...)
+		res, err := l.conn.read(ctx, ops...)
 		for i, reply := range res.Replies {
 			created[start+i] = reply.One().Created
 		}

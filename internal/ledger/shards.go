@@ -195,7 +195,7 @@ func (l *Ledger) fill(ctx context.Context, rev int64, shards map[string]*shard, 
 				ops = append(ops, op.At(rev).First(most))
 			}
 		}
-		res, err := l.read(ctx, ops...)
+		res, err := l.conn.read(ctx, ops...)
 		if err != nil {
 			return err
 		}
@@ -207,7 +207,7 @@ func (l *Ledger) fill(ctx context.Context, rev int64, shards map[string]*shard, 
 				return err
 			}
 			if len(reply.Pairs) < reply.Count {
-				err = l.eachPage(ctx, ops[i], addAll)
+				err = l.conn.eachPage(ctx, ops[i], addAll)
 			} else {
 				err = addAll(reply.Pairs)
 			}
@@ -244,7 +244,7 @@ func (l *Ledger) removeStamps(ctx context.Context) error {
 				ops = append(ops, op.At(rev).Count())
 			}
 		}
-		res, err := l.read(ctx, ops...)
+		res, err := l.conn.read(ctx, ops...)
 		if err != nil {
 			return err
 		}
@@ -254,7 +254,7 @@ func (l *Ledger) removeStamps(ctx context.Context) error {
 			}
 		}
 	}
-	if err = l.deleteUnchanged(ctx, bare); err == nil {
+	if err = l.conn.deleteUnchanged(ctx, bare); err == nil {
 		l.stampsSeen.Store(rev)
 	}
 	return err

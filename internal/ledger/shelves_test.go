@@ -49,7 +49,7 @@ func newShelved(t *testing.T) *shelved {
 
 // save commits r with a pack of its own.
 func (s *shelved) save(r Record) {
-	upload := must(s.OpenUpload(s.t.Context(), s.host))
+	upload := must(s.Uploads.OpenUpload(s.t.Context(), s.host))
 	*RootOf(r) = rootIn(upload)
 	wantErr(s.t, "saving", s.Commit(s.t.Context(), Commit{By: s.host, Upload: upload, CloseUpload: true, Put: []Record{r}}), nil)
 }
@@ -75,7 +75,7 @@ func (s *shelved) compare() int {
 
 func TestRootReaderFollowsWhatChanged(t *testing.T) {
 	s, ctx, random := newShelved(t), t.Context(), rand.New(rand.NewPCG(1, 2))
-	s.BatchBytes = 16 << 10
+	s.conn.batchBytes = 16 << 10
 	var snapshots []*Snapshot
 	var boxes []*Sandbox
 	for step := range 300 {
@@ -134,7 +134,7 @@ func TestRootReaderIsNotFooledByARestore(t *testing.T) {
 func TestRootReaderKeepsFindingRecordsOfVersionOne(t *testing.T) {
 	s := newShelved(t)
 	for _, r := range []Record{&Image{Name: "old"}, &Snapshot{ID: "abc1"}, &Snapshot{ID: "xyz"}} {
-		*RootOf(r) = rootIn(must(s.OpenUpload(t.Context(), s.host)))
+		*RootOf(r) = rootIn(must(s.Uploads.OpenUpload(t.Context(), s.host)))
 		value := must(r.encode())
 		value[0] = 1
 		must(s.etcd.Txn(t.Context(), kv.Txn{Then: []kv.Op{kv.Put(r.key(), value)}}))

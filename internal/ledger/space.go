@@ -58,7 +58,10 @@ func (s *Sandbox) mustChange() bool {
 		s.Failed != nil && was.Failed == nil || s.Destroyed && !was.Destroyed || was.Starting && !s.Starting
 }
 
-type space struct {
+// Space keeps writes within etcd's quota.
+type Space struct {
+	conn *connection
+
 	mu sync.Mutex
 	// seen has no quota until it has been measured.
 	seen kv.Space
@@ -74,146 +77,144 @@ type space struct {
 }
 
 // WatchSpace measures etcd until ctx ends. Without it, that is done only while records are being written, or room is short.
-func (l *Ledger) WatchSpace(ctx context.Context) {
-	l.space.mu.Lock()
-	l.space.watched = true
-	l.space.mu.Unlock()
-	l.measureWithGroups(ctx)
+func (sp *Space) WatchSpace(ctx context.Context) {
+	sp.mu.Lock()
+	sp.watched = true
+	sp.mu.Unlock()
+	sp.measureWithGroups(ctx)
 	go func() {
-		for round := 1; sleep(ctx, spaceInterval) == nil && l.closed.Err() == nil; round++ {
-			if round%recountEvery == 0 || !l.space.isRoomy() {
-				l.measureWithGroups(ctx)
+		for round := 1; sleep(ctx, spaceInterval) == nil && sp.conn.closed.Err() == nil; round++ {
+			if round%recountEvery == 0 || !sp.isRoomy() {
+				sp.measureWithGroups(ctx)
 			} else {
-				l.measureSpace(ctx)
+				sp.measureSpace(ctx)
 			}
 		}
 	}()
 }
 
 // isRoomy reports whether at most half of the room for new records is taken, whatever groups have come since they were counted.
-func (s *space) isRoomy() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.seen.Used+s.spared+2*GroupSize*max(s.seen.Used-s.usedAtCount, 0) < s.seen.Quota/6
+func (sp *Space) isRoomy() bool {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return sp.seen.Used+sp.spared+2*GroupSize*max(sp.seen.Used-sp.usedAtCount, 0) < sp.seen.Quota/6
 }
 
-func (l *Ledger) measureWithGroups(ctx context.Context) {
-	if bytes, err := l.sparedBytes(ctx); err == nil { // or else the last figure stands
-		l.space.mu.Lock()
-		l.space.spared, l.space.usedAtCount = bytes, l.space.seen.Used
-		l.space.mu.Unlock()
+func (sp *Space) measureWithGroups(ctx context.Context) {
+	if bytes, err := sp.sparedBytes(ctx); err == nil { // or else the last figure stands
+		sp.mu.Lock()
+		sp.spared, sp.usedAtCount = bytes, sp.seen.Used
+		sp.mu.Unlock()
 	}
-	l.measureSpace(ctx)
+	sp.measureSpace(ctx)
 }
 
 // watchWhileInUse leaves a figure that refuses nothing, so a host that has been idle waits for no measurement.
-func (l *Ledger) watchWhileInUse() {
-	for s := &l.space; l.closed.Err() == nil; {
-		l.measureSpace(l.closed)
-		_ = sleep(l.closed, spaceInterval) // the loop asks
-		s.mu.Lock()
-		s.watched = s.pendingLocked() > 0 || s.refusalLocked(maxBytes, newRecords) != nil
-		watched := s.watched
-		if s.mu.Unlock(); !watched {
+func (sp *Space) watchWhileInUse() {
+	for sp.conn.closed.Err() == nil {
+		sp.measureSpace(sp.conn.closed)
+		_ = sleep(sp.conn.closed, spaceInterval) // the loop asks
+		sp.mu.Lock()
+		sp.watched = sp.pendingLocked() > 0 || sp.refusalLocked(maxBytes, newRecords) != nil
+		watched := sp.watched
+		if sp.mu.Unlock(); !watched {
 			return
 		}
 	}
 }
 
-func (l *Ledger) measureSpace(ctx context.Context) {
+func (sp *Space) measureSpace(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	now, err := l.store.Space(ctx)
+	now, err := sp.conn.store.Space(ctx)
 	if err != nil { // then nothing is written either
 		return
 	}
 	now.Quota = cmp.Or(max(now.Quota, 0), stockQuota)
-	s := &l.space
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.seen, s.written = now, [2]int64{0, s.written[0]} // etcd's count lags a little
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	sp.seen, sp.written = now, [2]int64{0, sp.written[0]} // etcd's count lags a little
 }
 
 // CheckSpace fails with ErrFull while etcd has no room for new records. It never waits.
-func (l *Ledger) CheckSpace() error { return l.checkSpace(0, newRecords) }
+func (sp *Space) CheckSpace() error { return sp.checkSpace(0, newRecords) }
 
 var errNoSpace = fmt.Errorf("%w: etcd has reached its quota (NOSPACE), and writes nothing until it is compacted, defragmented and its alarm disarmed", ErrFull)
 
 // CheckQuota fails with ErrFull while etcd takes no writes at all. It never waits.
-func (l *Ledger) CheckQuota() error {
-	if errors.Is(l.CheckSpace(), errNoSpace) {
+func (sp *Space) CheckQuota() error {
+	if errors.Is(sp.CheckSpace(), errNoSpace) {
 		return errNoSpace
 	}
 	return nil
 }
 
 // Crowded reports whether etcd is so near two thirds of its quota, or beyond, that a gateway may be refusing renewals.
-func (l *Ledger) Crowded() bool {
-	l.space.mu.Lock()
-	defer l.space.mu.Unlock()
-	return l.checkSpaceLocked(l.space.seen.Quota/16, rewrites) != nil
+func (sp *Space) Crowded() bool {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return sp.checkSpaceLocked(sp.seen.Quota/16, rewrites) != nil
 }
 
 // CheckRewrite fails with ErrFull unless etcd has room for one more version of each record, and for a pause after that.
-func (l *Ledger) CheckRewrite(records ...*Sandbox) error {
+func (sp *Space) CheckRewrite(records ...*Sandbox) error {
 	var bytes int64
 	for _, s := range records {
 		bytes += s.bytes
 	}
-	return l.checkSpace(bytes, rewrites)
+	return sp.checkSpace(bytes, rewrites)
 }
 
-func (l *Ledger) checkSpace(bytes int64, n need) error {
-	l.space.mu.Lock()
-	defer l.space.mu.Unlock()
-	return l.checkSpaceLocked(bytes, n)
+func (sp *Space) checkSpace(bytes int64, n need) error {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	return sp.checkSpaceLocked(bytes, n)
 }
 
-func (l *Ledger) checkSpaceLocked(bytes int64, n need) error {
-	if !l.space.watched {
-		l.space.watched = true
-		go l.watchWhileInUse()
+func (sp *Space) checkSpaceLocked(bytes int64, n need) error {
+	if !sp.watched {
+		sp.watched = true
+		go sp.watchWhileInUse()
 	}
-	return l.space.refusalLocked(bytes, n)
+	return sp.refusalLocked(bytes, n)
 }
 
-func (s *space) pendingLocked() int64 { return s.writing + s.written[0] + s.written[1] }
+func (sp *Space) pendingLocked() int64 { return sp.writing + sp.written[0] + sp.written[1] }
 
-func (s *space) refusalLocked(bytes int64, n need) error {
-	switch wanted := s.seen.Used + s.spared + s.pendingLocked() + bytes; {
+func (sp *Space) refusalLocked(bytes int64, n need) error {
+	switch wanted := sp.seen.Used + sp.spared + sp.pendingLocked() + bytes; {
 	case n == always:
-	case s.seen.Spent:
+	case sp.seen.Spent:
 		return errNoSpace
-	case s.seen.Quota > 0 && wanted > s.seen.Quota/3*int64(n):
+	case sp.seen.Quota > 0 && wanted > sp.seen.Quota/3*int64(n):
 		return fmt.Errorf("%w: etcd would hold %d of its %d MiB, and must keep room for pauses; delete sandboxes or snapshots, give them smaller labels and variables, or wait some minutes for its history to be compacted",
-			ErrFull, wanted>>20, s.seen.Quota>>20)
+			ErrFull, wanted>>20, sp.seen.Quota>>20)
 	}
 	return nil
 }
 
 // claimSpace holds room for a change. Call done once it has been written, or has not.
-func (l *Ledger) claimSpace(bytes int64, n need) (done func(), err error) {
-	s := &l.space
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := l.checkSpaceLocked(bytes, n); err != nil {
+func (sp *Space) claimSpace(bytes int64, n need) (done func(), err error) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if err := sp.checkSpaceLocked(bytes, n); err != nil {
 		return nil, err
 	}
-	s.writing += bytes
+	sp.writing += bytes
 	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.writing -= bytes
-		s.written[0] += bytes
+		sp.mu.Lock()
+		defer sp.mu.Unlock()
+		sp.writing -= bytes
+		sp.written[0] += bytes
 	}, nil
 }
 
 // admit holds room for c, which makes ch. A commit that an earlier try has made is no refusal.
 func (l *Ledger) admit(ctx context.Context, c *Commit, ch *change) (done func(), err error) {
-	if done, err = l.claimSpace(int64(ch.bytes), c.need()); err == nil || c.Once == "" {
+	if done, err = l.Space.claimSpace(int64(ch.bytes), c.need()); err == nil || c.Once == "" {
 		return done, err
 	}
-	spent, unknown := l.Spent(ctx, c.Once)
+	spent, unknown := l.Keys.Spent(ctx, c.Once)
 	if spent {
 		return nil, ErrRepeated
 	}

@@ -36,7 +36,7 @@ func TestEveryCommitIsHeldToEtcdsQuota(t *testing.T) {
 				t.Error("an idle host keeps asking")
 			}
 			etcd.percent.Store(percent)
-			_ = f.CheckSpace()
+			_ = f.Space.CheckSpace()
 			time.Sleep(time.Minute)
 
 			commit := func(what string, refusedAbove int64, c Commit) {
@@ -58,7 +58,7 @@ func TestEveryCommitIsHeldToEtcdsQuota(t *testing.T) {
 
 			etcd.percent.Store(0)
 			time.Sleep(time.Minute)
-			wantErr(t, "once there is room again", f.CheckSpace(), nil)
+			wantErr(t, "once there is room again", f.Space.CheckSpace(), nil)
 			time.Sleep(time.Minute)
 		})
 	}

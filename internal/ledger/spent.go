@@ -49,17 +49,23 @@ func (c *change) spend(once string, answer *api.Answer) {
 	c.put(spentExpiryPrefix+timeKey(time.Now().Add(KeyMemory))+once, nil)
 }
 
+// IdempotencyKeys records which calls have been answered.
+type IdempotencyKeys struct {
+	conn  *connection
+	space *Space
+}
+
 // Spend spends a key with no other change, or fails with ErrRepeated.
-func (l *Ledger) Spend(ctx context.Context, once string, answer *api.Answer) error {
+func (ik *IdempotencyKeys) Spend(ctx context.Context, once string, answer *api.Answer) error {
 	if once == "" {
 		return nil
 	}
-	if err := l.awaitRoomForKey(ctx); err != nil {
+	if err := ik.awaitRoomForKey(ctx); err != nil {
 		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error()) // a refusal would be an answer
 	}
 	ch := new(change)
 	ch.spend(once, answer)
-	_, err := l.apply(ctx, ch)
+	_, err := ik.conn.apply(ctx, ch)
 	return err
 }
 
@@ -75,13 +81,13 @@ type busyKey struct{}
 // WithWork is for the Spend of a call that has something to pause or delete. On a nearly full etcd it waits behind none that has not.
 func WithWork(ctx context.Context) context.Context { return context.WithValue(ctx, busyKey{}, true) }
 
-func (l *Ledger) awaitRoomForKey(ctx context.Context) error {
-	s, queue := &l.space, 0
+func (ik *IdempotencyKeys) awaitRoomForKey(ctx context.Context) error {
+	s, queue := ik.space, 0
 	if ctx.Value(busyKey{}) != nil {
 		queue = 1
 	}
 	s.mu.Lock()
-	short := l.checkSpaceLocked(-s.seen.Quota/6, rewrites)
+	short := ik.space.checkSpaceLocked(-s.seen.Quota/6, rewrites)
 	if short != nil && s.keys[queue] == nil {
 		s.keys[queue] = rate.NewLimiter(rate.Limit(float64(s.seen.Quota/keysShare/keyBytes)/KeyMemory.Seconds()), keysBurst)
 	}
@@ -93,14 +99,14 @@ func (l *Ledger) awaitRoomForKey(ctx context.Context) error {
 }
 
 // Spent reports whether a key has been spent.
-func (l *Ledger) Spent(ctx context.Context, once string) (bool, error) {
-	answer, err := l.AnswerOf(ctx, once)
+func (ik *IdempotencyKeys) Spent(ctx context.Context, once string) (bool, error) {
+	answer, err := ik.AnswerOf(ctx, once)
 	return answer != nil, err
 }
 
 // AnswerOf returns what a key was spent with, or nil if it has not been.
-func (l *Ledger) AnswerOf(ctx context.Context, once string) (*api.Answer, error) {
-	spent, err := l.readSpent(ctx, once)
+func (ik *IdempotencyKeys) AnswerOf(ctx context.Context, once string) (*api.Answer, error) {
+	spent, err := ik.readSpent(ctx, once)
 	if spent.Rev == 0 {
 		return nil, err
 	}
@@ -112,21 +118,21 @@ func (l *Ledger) AnswerOf(ctx context.Context, once string) (*api.Answer, error)
 }
 
 // Settle spends a key with answer, unless it has been spent. It returns the answer that stands.
-func (l *Ledger) Settle(ctx context.Context, once string, answer *api.Answer) (*api.Answer, error) {
+func (ik *IdempotencyKeys) Settle(ctx context.Context, once string, answer *api.Answer) (*api.Answer, error) {
 	for {
-		if first, err := l.AnswerOf(ctx, once); first != nil || err != nil {
+		if first, err := ik.AnswerOf(ctx, once); first != nil || err != nil {
 			return first, err
 		}
-		if err := l.Spend(ctx, once, answer); !errors.Is(err, ErrRepeated) {
+		if err := ik.Spend(ctx, once, answer); !errors.Is(err, ErrRepeated) {
 			return answer, err
 		}
 	}
 }
 
-func (l *Ledger) readSpent(ctx context.Context, once string) (kv.Pair, error) {
+func (ik *IdempotencyKeys) readSpent(ctx context.Context, once string) (kv.Pair, error) {
 	if once == "" {
 		return kv.Pair{}, nil
 	}
-	reply, err := l.readOne(ctx, kv.Get(spentPrefix+once))
+	reply, err := ik.conn.readOne(ctx, kv.Get(spentPrefix+once))
 	return reply.One(), err
 }

@@ -23,27 +23,30 @@ type Storage struct {
 // Full reports whether more is spoken for than there is.
 func (s Storage) Full() bool { return s.Capacity > 0 && s.Stored+s.Reserved > s.Capacity }
 
+// Accounts keeps the object store's capacity, its use, and what hosts have reserved of it.
+type Accounts struct{ conn *connection }
+
 // SetCapacity limits the cluster's storage. Zero lifts the limit.
-func (l *Ledger) SetCapacity(ctx context.Context, bytes uint64) error {
-	return l.SetCapacityAs(ctx, bytes, "")
+func (acc *Accounts) SetCapacity(ctx context.Context, bytes uint64) error {
+	return acc.SetCapacityAs(ctx, bytes, "")
 }
 
 // GetCapacity returns the limit, and the name of the janitor that has set it, if that is known.
-func (l *Ledger) GetCapacity(ctx context.Context) (bytes uint64, by string, err error) {
-	reply, err := l.readOne(ctx, kv.Get(capacityKey))
+func (acc *Accounts) GetCapacity(ctx context.Context) (bytes uint64, by string, err error) {
+	reply, err := acc.conn.readOne(ctx, kv.Get(capacityKey))
 	bytes, n := binary.Uvarint(reply.One().Value)
 	return bytes, string(reply.One().Value[max(n, 0):]), err
 }
 
 // SetCapacityAs is SetCapacity by a janitor, whose name is kept.
-func (l *Ledger) SetCapacityAs(ctx context.Context, bytes uint64, by string) error {
+func (acc *Accounts) SetCapacityAs(ctx context.Context, bytes uint64, by string) error {
 	ch := new(change)
 	if bytes == 0 {
 		ch.delete(capacityKey)
 	} else {
 		ch.put(capacityKey, append(binary.AppendUvarint(nil, bytes), by...))
 	}
-	_, err := l.apply(ctx, ch)
+	_, err := acc.conn.apply(ctx, ch)
 	return err
 }
 
@@ -56,8 +59,8 @@ type account struct {
 	rev          int64
 }
 
-func (l *Ledger) readAccount(ctx context.Context) (*account, error) {
-	res, err := l.read(ctx, kv.Get(capacityKey), kv.Get(usageKey), kv.Prefix(reservationPrefix))
+func (acc *Accounts) readAccount(ctx context.Context) (*account, error) {
+	res, err := acc.conn.read(ctx, kv.Get(capacityKey), kv.Get(usageKey), kv.Prefix(reservationPrefix))
 	if err != nil {
 		return nil, err
 	}
@@ -67,8 +70,8 @@ func (l *Ledger) readAccount(ctx context.Context) (*account, error) {
 }
 
 // GetStorage reads the account.
-func (l *Ledger) GetStorage(ctx context.Context) (Storage, error) {
-	a, err := l.readAccount(ctx)
+func (acc *Accounts) GetStorage(ctx context.Context) (Storage, error) {
+	a, err := acc.readAccount(ctx)
 	if err != nil {
 		return Storage{}, err
 	}
@@ -92,9 +95,9 @@ func (l *Ledger) GetStorage(ctx context.Context) (Storage, error) {
 // call costs one small read. With one, raising reads every host's reservation,
 // so reserve in large steps, and call every few seconds to give back what is
 // spare. Calls for one incarnation must not overlap.
-func (l *Ledger) Reserve(ctx context.Context, inc *Incarnation, unsaved, written uint64) error {
+func (acc *Accounts) Reserve(ctx context.Context, inc *Incarnation, unsaved, written uint64) error {
 	key := reservationPrefix + string(inc.ID)
-	res, err := l.read(ctx, kv.Get(capacityKey), kv.Get(key))
+	res, err := acc.conn.read(ctx, kv.Get(capacityKey), kv.Get(key))
 	if err != nil {
 		return err
 	}
@@ -114,7 +117,7 @@ func (l *Ledger) Reserve(ctx context.Context, inc *Incarnation, unsaved, written
 		ch.requireLive(inc.ID)
 		ch.require(kv.Unchanged(key, rev), fmt.Errorf("%w: an earlier reservation landed late", ErrUnavailable))
 		ch.put(key, mustMarshal(m))
-		rev, err = l.apply(ctx, ch)
+		rev, err = acc.conn.apply(ctx, ch)
 		return err
 	}
 	// Claim first and look afterwards. Hosts then share no key to contend for,
@@ -127,7 +130,7 @@ func (l *Ledger) Reserve(ctx context.Context, inc *Incarnation, unsaved, written
 	if err := set(&recordpb.Reservation{Unsaved: unsaved, Written: written, Granted: granted}); err != nil {
 		return err
 	}
-	s, err := l.GetStorage(ctx)
+	s, err := acc.GetStorage(ctx)
 	if err != nil {
 		return err
 	}
@@ -141,12 +144,12 @@ func (l *Ledger) Reserve(ctx context.Context, inc *Incarnation, unsaved, written
 // Measure records what list says that the store holds. What hosts had written
 // before list began stops counting as reserved, and so does all that
 // incarnations fenced by then had reserved.
-func (l *Ledger) Measure(ctx context.Context, list func() (uint64, error)) error {
-	before, err := l.readAccount(ctx)
+func (acc *Accounts) Measure(ctx context.Context, list func() (uint64, error)) error {
+	before, err := acc.readAccount(ctx)
 	if err != nil {
 		return err
 	}
-	members, err := l.readOne(ctx, kv.Prefix(memberPrefix).Keys().At(before.rev))
+	members, err := acc.conn.readOne(ctx, kv.Prefix(memberPrefix).Keys().At(before.rev))
 	if err != nil {
 		return err
 	}
@@ -170,8 +173,8 @@ func (l *Ledger) Measure(ctx context.Context, list func() (uint64, error)) error
 	ch := new(change)
 	ch.require(kv.Unchanged(usageKey, before.usageRev), ErrConflict)
 	ch.put(usageKey, mustMarshal(usage))
-	if _, err := l.apply(ctx, ch); err != nil {
+	if _, err := acc.conn.apply(ctx, ch); err != nil {
 		return unlessConflict([]error{err})
 	}
-	return l.deleteUnchanged(ctx, stale)
+	return acc.conn.deleteUnchanged(ctx, stale)
 }

@@ -35,21 +35,21 @@ type asks struct {
 }
 
 // askJanitor proves the store of a process that has no proof. It makes no mark.
-func (l *Ledger) askJanitor(ctx context.Context, store blob.Store, m Marks) error {
-	own, err := l.ownAsk(ctx, store, m.StoreMark)
+func (g *StoreGuard) askJanitor(ctx context.Context, store blob.Store, m Marks) error {
+	own, err := g.ownAsk(ctx, store, m.StoreMark)
 	if err != nil {
 		return err
 	}
 	answered := func(m StoreMark) bool { return m.Stored >= m.awaited && m.Stored > own.count }
 	if !answered(m.StoreMark) {
-		if _, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(wantedMarkKey, nil)}}); err != nil {
+		if _, err := g.conn.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(wantedMarkKey, nil)}}); err != nil {
 			return err
 		}
 	}
 	for patience := janitorPatience; !answered(m.StoreMark); patience *= 2 {
 		count := m.Count
-		if err = l.pollMark(ctx, patience, answered); err == nil {
-			m, err = l.CheckMarks(ctx, store)
+		if err = g.pollMark(ctx, patience, answered); err == nil {
+			m, err = g.CheckMarks(ctx, store)
 		}
 		switch {
 		case err != nil:
@@ -60,16 +60,16 @@ func (l *Ledger) askJanitor(ctx context.Context, store blob.Store, m Marks) erro
 			return ErrUnmarked
 		}
 	}
-	l.dropAsk(ctx, store, own)
-	if !slices.Contains(strings.Fields(m.heard), own.name) && !l.proof.held.Load() {
+	g.dropAsk(ctx, store, own)
+	if !slices.Contains(strings.Fields(m.heard), own.name) && !g.held.Load() {
 		return ErrWrongStore
 	}
-	l.proof.hold(m.StoreMark)
+	g.hold(m.StoreMark)
 	return nil
 }
 
-func (l *Ledger) ownAsk(ctx context.Context, store blob.Store, m StoreMark) (*ask, error) {
-	a := &l.proof.asks
+func (g *StoreGuard) ownAsk(ctx context.Context, store blob.Store, m StoreMark) (*ask, error) {
+	a := &g.asks
 	a.mu.Lock()
 	own := a.own
 	if a.mu.Unlock(); own != nil && own.era == m.Era() {
@@ -79,7 +79,7 @@ func (l *Ledger) ownAsk(ctx context.Context, store blob.Store, m StoreMark) (*as
 	if err := store.Put(ctx, askPrefix+name, nil); err != nil {
 		return nil, err
 	}
-	m, err := l.GetStoreMark(ctx)
+	m, err := g.GetStoreMark(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -89,8 +89,8 @@ func (l *Ledger) ownAsk(ctx context.Context, store blob.Store, m StoreMark) (*as
 	return a.own, nil
 }
 
-func (l *Ledger) dropAsk(ctx context.Context, store blob.Store, own *ask) {
-	a := &l.proof.asks
+func (g *StoreGuard) dropAsk(ctx context.Context, store blob.Store, own *ask) {
+	a := &g.asks
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.own == own {
@@ -100,12 +100,12 @@ func (l *Ledger) dropAsk(ctx context.Context, store blob.Store, own *ask) {
 }
 
 // hearAsks returns the names of those that the store has, with spaces between.
-func (l *Ledger) hearAsks(ctx context.Context, store blob.Store) (string, error) {
+func (g *StoreGuard) hearAsks(ctx context.Context, store blob.Store) (string, error) {
 	names, err := blob.Names(ctx, store, askPrefix)
 	if err != nil {
 		return "", err
 	}
-	a, heard := &l.proof.asks, map[string]time.Time{}
+	a, heard := &g.asks, map[string]time.Time{}
 	var old []string
 	a.mu.Lock()
 	for _, name := range names {

@@ -35,7 +35,7 @@ var (
 func (m StoreMark) Unclaimed() bool { return m.restoredRev > m.storedRev }
 
 // TakeOver lets this process mark the store after the restore that m has seen.
-func (l *Ledger) TakeOver(m StoreMark) { l.proof.takenEra.Store(m.Era()) }
+func (l *Ledger) TakeOver(m StoreMark) { l.Guard.takenEra.Store(m.Era()) }
 
 // ClaimStore fails with ErrObjected.
 func (l *Ledger) ClaimStore(ctx context.Context, store blob.Store, m StoreMark) error {
@@ -70,8 +70,8 @@ func (l *Ledger) ObjectToClaim(ctx context.Context, store blob.Store) (bool, err
 	}
 	asking, cancel := context.WithTimeout(ctx, ClaimInterval)
 	defer cancel()
-	_, err = l.GetStoreMark(asking) // a cluster whose etcd is silent still needs its store
-	if own := l.proof.era.Load(); own == nil || *own >= era {
+	_, err = l.Guard.GetStoreMark(asking) // a cluster whose etcd is silent still needs its store
+	if own := l.Guard.era.Load(); own == nil || *own >= era {
 		return false, err
 	}
 	return true, errors.Join(store.Put(ctx, objectionName, []byte(randomName())), store.Delete(ctx, ClaimName))

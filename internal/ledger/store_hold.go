@@ -17,14 +17,14 @@ func (l *Ledger) HoldCollection(ctx context.Context, hold bool, once string) err
 	} else {
 		ch.delete(holdKey)
 	}
-	_, err := l.apply(ctx, ch)
+	_, err := l.conn.apply(ctx, ch)
 	return err
 }
 
 // BackupIsRunning reports whether a backup has locked collection, which works as a hold does.
 // A lock from before the last restore came back with etcd's snapshot, and does not count.
 func (l *Ledger) BackupIsRunning(ctx context.Context) (bool, error) {
-	res, err := l.read(ctx, kv.Get(eraKey), kv.Prefix(BackupPrefix).Keys())
+	res, err := l.conn.read(ctx, kv.Get(eraKey), kv.Prefix(BackupPrefix).Keys())
 	if err != nil {
 		return false, err
 	}

@@ -52,21 +52,21 @@ type StoreMark struct {
 func (m StoreMark) Era() uint64 { return m.witness.era }
 
 // GetStoreMark reads the mark.
-func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
-	asked := l.proof.newest.beginRead()
-	res, err := l.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey),
+func (g *StoreGuard) GetStoreMark(ctx context.Context) (StoreMark, error) {
+	asked := g.newest.beginRead()
+	res, err := g.conn.read(ctx, kv.Get(markKey), kv.Get(storedMarkKey), kv.Get(restoredKey), kv.Get(clusterKey), kv.Get(eraKey), kv.Get(witnessKey),
 		kv.Get(storeMovedKey), kv.Get(wantedMarkKey), kv.Get(heardKey), kv.Get(holdKey), kv.Get(provisionalKey), kv.Get(coldStartKey), kv.Get(savedKey))
 	if err != nil {
 		return StoreMark{}, err
 	}
-	if err := l.checkCluster(res.Replies[3].One()); err != nil {
+	if err := g.conn.checkCluster(res.Replies[3].One()); err != nil {
 		return StoreMark{}, err
 	}
 	var m recordpb.Mark
 	err = unmarshal(res.Replies[0].One(), &m)
 	mark := StoreMark{Count: m.Count, Rev: res.Replies[0].One().Rev, etcd: res.Cluster, restoredRev: res.Replies[2].One().Rev}
 	saved := res.Replies[12].One()
-	l.proof.newest.note(asked, res.Replies[1].One(), saved)
+	g.newest.note(asked, res.Replies[1].One(), saved)
 	mark.Stored, _ = binary.Uvarint(res.Replies[1].One().Value)
 	mark.saved, mark.savedRev = decodeSaved(saved), saved.Rev
 	mark.heard, mark.Held = string(res.Replies[8].One().Value), res.Replies[9].One().Rev != 0
@@ -76,19 +76,19 @@ func (l *Ledger) GetStoreMark(ctx context.Context) (StoreMark, error) {
 	mark.storedRev, mark.movedRev, mark.Wanted = res.Replies[1].One().Rev, res.Replies[6].One().Rev, res.Replies[7].One().Rev > mark.Rev
 	mark.ColdStart = res.Replies[11].One().Rev != 0
 	if res.Replies[10].One().Rev == 0 {
-		l.provisional.Store(false)
+		g.conn.provisional.Store(false)
 	}
 	mark.ReadAt = res.Rev
-	l.proof.era.Store(new(mark.Era()))
+	g.era.Store(new(mark.Era()))
 	return mark, err
 }
 
 // ClearRestore ends the restore that m has seen, if any. It fails with ErrConflict if there has been another.
-func (l *Ledger) ClearRestore(ctx context.Context, m StoreMark) error {
+func (g *StoreGuard) ClearRestore(ctx context.Context, m StoreMark) error {
 	ch := new(change)
 	ch.require(kv.Unchanged(eraKey, m.eraRev), ErrConflict)
 	ch.delete(restoredKey)
-	_, err := l.apply(ctx, ch)
+	_, err := g.conn.apply(ctx, ch)
 	return err
 }
 
@@ -117,28 +117,28 @@ func (m StoreMark) Behind(names []string) bool {
 }
 
 // NoticeRestore declares a restore that the names under StoreMarkPrefix show. A host calls it before it registers, as it may be sooner than any janitor.
-func (l *Ledger) NoticeRestore(ctx context.Context, names []string) error {
-	m, err := l.GetStoreMark(ctx)
+func (g *StoreGuard) NoticeRestore(ctx context.Context, names []string) error {
+	m, err := g.GetStoreMark(ctx)
 	if err != nil || !m.Behind(names) {
 		return err
 	}
 	latest, _ := Witnesses(names)
-	return l.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev), "")
+	return g.declareRestored(ctx, max(latest.era, m.witness.era), kv.Unchanged(eraKey, m.eraRev), "")
 }
 
 // DeclareRestore is for an operator who has restored etcd together with the store, of which nothing may be left to tell.
 // once is as in Commit.
-func (l *Ledger) DeclareRestore(ctx context.Context, once string) error {
-	m, err := l.GetStoreMark(ctx)
+func (g *StoreGuard) DeclareRestore(ctx context.Context, once string) error {
+	m, err := g.GetStoreMark(ctx)
 	if err != nil {
 		return err
 	}
-	return l.declareRestored(ctx, m.witness.era, kv.Unchanged(eraKey, m.eraRev), once)
+	return g.declareRestored(ctx, m.witness.era, kv.Unchanged(eraKey, m.eraRev), once)
 }
 
 // declareRestored begins a later era than after, if the guard holds. That stops collection, voids every
 // incarnation, and so every upload, and raises every sandbox's generation.
-func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp, once string) error {
+func (g *StoreGuard) declareRestored(ctx context.Context, after uint64, guard kv.Cmp, once string) error {
 	ch := new(change)
 	ch.require(guard, ErrConflict)
 	ch.spend(once, nil)
@@ -149,17 +149,17 @@ func (l *Ledger) declareRestored(ctx context.Context, after uint64, guard kv.Cmp
 	era := binary.AppendUvarint(nil, max(uint64(time.Now().UnixMilli()), after+1))
 	ch.put(floorKey, era)
 	ch.put(eraKey, era)
-	if _, err := l.apply(ctx, ch); err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrRepeated) {
+	if _, err := g.conn.apply(ctx, ch); err != nil && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrRepeated) {
 		return err
 	}
-	return l.VoidRestored(ctx)
+	return g.VoidRestored(ctx)
 }
 
 // VoidRestored marks dead every incarnation that is older than a declared
 // restore, if there is one, and then raises the generations. It finishes a
 // declaration that was cut short. Nobody can register until it has, so no sandbox runs meanwhile.
-func (l *Ledger) VoidRestored(ctx context.Context) error {
-	res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(floorKey)}, Then: []kv.Op{kv.Get(floorKey), readMembers()}})
+func (g *StoreGuard) VoidRestored(ctx context.Context) error {
+	res, err := g.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Exists(floorKey)}, Then: []kv.Op{kv.Get(floorKey), readMembers()}})
 	if err != nil || !res.Succeeded {
 		return err
 	}
@@ -178,19 +178,19 @@ func (l *Ledger) VoidRestored(ctx context.Context) error {
 			changes = append(changes, ch)
 		}
 	}
-	if err := unlessConflict(l.applyEach(ctx, changes)); err != nil {
+	if err := unlessConflict(g.conn.applyEach(ctx, changes)); err != nil {
 		return err
 	}
-	if err := l.raiseGenerations(ctx, floor); errors.Is(err, ErrConflict) {
-		return l.VoidRestored(ctx) // a record has changed, or another has finished
+	if err := g.raiseGenerations(ctx, floor); errors.Is(err, ErrConflict) {
+		return g.VoidRestored(ctx) // a record has changed, or another has finished
 	} else if err != nil {
 		return err
 	}
-	return l.deleteUnchanged(ctx, []kv.Pair{floor})
+	return g.conn.deleteUnchanged(ctx, []kv.Pair{floor})
 }
 
 // raiseGenerations tells every client that its sandbox may have gone back (rule 6).
-func (l *Ledger) raiseGenerations(ctx context.Context, floor kv.Pair) error {
+func (g *StoreGuard) raiseGenerations(ctx context.Context, floor kv.Pair) error {
 	generation, _ := binary.Uvarint(floor.Value)
 	raise := func(all []*Sandbox) []*Sandbox {
 		for _, s := range all {
@@ -200,7 +200,7 @@ func (l *Ledger) raiseGenerations(ctx context.Context, floor kv.Pair) error {
 		}
 		return all
 	}
-	return l.eachPage(ctx, kv.Prefix(sandboxPrefix), func(pairs []kv.Pair) error {
+	return g.conn.eachPage(ctx, kv.Prefix(sandboxPrefix), func(pairs []kv.Pair) error {
 		var changes []*change
 		for _, p := range pairs {
 			all, err := decodeSandboxes(p)
@@ -215,6 +215,6 @@ func (l *Ledger) raiseGenerations(ctx context.Context, floor kv.Pair) error {
 			}
 			changes = append(changes, ch)
 		}
-		return errors.Join(l.applyEach(ctx, changes)...)
+		return errors.Join(g.conn.applyEach(ctx, changes)...)
 	})
 }

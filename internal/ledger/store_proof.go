@@ -36,8 +36,10 @@ var (
 	ErrUnmarked = errors.New("no janitor has marked the store yet")
 )
 
-// storeProof is what this process knows of its store.
-type storeProof struct {
+// A StoreGuard keeps a process from using a copy of the cluster's object store, or an earlier state of it, in its place.
+type StoreGuard struct {
+	conn *connection
+
 	held atomic.Bool
 	// refused says that the store has been wrong since it was last held. It may be a replica that catches up, so it is left to a janitor's mark.
 	refused atomic.Bool
@@ -53,14 +55,14 @@ type storeProof struct {
 	newest   newestObjects
 }
 
-func (p *storeProof) hold(m StoreMark) {
-	p.movedRev.Store(&m.movedRev)
-	p.refused.Store(false)
-	p.held.Store(true)
+func (g *StoreGuard) hold(m StoreMark) {
+	g.movedRev.Store(&m.movedRev)
+	g.refused.Store(false)
+	g.held.Store(true)
 }
 
 // InheritProof is for a process that takes the place, and the store, of one that had proved it. ProveStore then needs no janitor.
-func (l *Ledger) InheritProof() { l.proof.held.Store(true) }
+func (g *StoreGuard) InheritProof() { g.held.Store(true) }
 
 // Marks is what etcd and a store say of each other.
 type Marks struct {
@@ -76,8 +78,8 @@ type Marks struct {
 func (m Marks) WrongStore() bool { return m.Top < m.Stored || m.lacksSave }
 
 // ReadMarks lists the store's marks, and reads etcd's after that.
-func (l *Ledger) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err error) {
-	if m.StoreMark, err = l.GetStoreMark(ctx); err != nil {
+func (g *StoreGuard) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err error) {
+	if m.StoreMark, err = g.GetStoreMark(ctx); err != nil {
 		return m, err
 	}
 	for {
@@ -87,7 +89,7 @@ func (l *Ledger) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err 
 		}
 		_, m.Top = StoreMarkCounts(m.Names)
 		// A listing is no snapshot: it can miss both the mark that went and the one that came.
-		if m.StoreMark, err = l.GetStoreMark(ctx); err != nil {
+		if m.StoreMark, err = g.GetStoreMark(ctx); err != nil {
 			return m, err
 		}
 		// Whoever has published another witness meanwhile has found the one before it.
@@ -99,20 +101,20 @@ func (l *Ledger) ReadMarks(ctx context.Context, store blob.Store) (m Marks, err 
 }
 
 // CheckMarks is ReadMarks, but first declares any restore of etcd that they show. It fails with ErrWrongStore.
-func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error) {
+func (g *StoreGuard) CheckMarks(ctx context.Context, store blob.Store) (Marks, error) {
 	for {
-		m, err := l.ReadMarks(ctx, store)
+		m, err := g.ReadMarks(ctx, store)
 		switch {
 		case err != nil:
 			return m, err
 		case m.Behind(m.Names):
-			if err := l.NoticeRestore(ctx, m.Names); err != nil {
+			if err := g.NoticeRestore(ctx, m.Names); err != nil {
 				return m, err
 			}
 		case m.WrongStore():
-			l.proof.held.Store(false)
-			l.proof.refused.Store(true)
-			l.proof.doubted.Store(nil)
+			g.held.Store(false)
+			g.refused.Store(true)
+			g.doubted.Store(nil)
 			return m, ErrWrongStore
 		default:
 			return m, nil
@@ -121,67 +123,67 @@ func (l *Ledger) CheckMarks(ctx context.Context, store blob.Store) (Marks, error
 }
 
 // ProveStore must succeed before this process writes a pack, and again after ErrStoreUnproved. It fails with ErrWrongStore, ErrUnmarked or ErrStoreInUse.
-func (l *Ledger) ProveStore(ctx context.Context, store blob.Store) error {
-	first, err := l.CheckMarks(ctx, store)
+func (g *StoreGuard) ProveStore(ctx context.Context, store blob.Store) error {
+	first, err := g.CheckMarks(ctx, store)
 	if err != nil {
 		return err
 	}
 	if first.Unclaimed() {
-		l.proof.held.Store(false)
+		g.held.Store(false)
 	}
-	if !l.proof.held.Load() {
-		return l.askJanitor(ctx, store, first)
+	if !g.held.Load() {
+		return g.askJanitor(ctx, store, first)
 	}
-	l.proof.doubted.CompareAndSwap(nil, &first.Count)
-	stale := min(first.Count, *l.proof.doubted.Load()) // a restore lowers the count
-	proves := func(m StoreMark) bool { return m.Stored >= m.awaited && (l.proof.held.Load() || m.Stored > stale) }
+	g.doubted.CompareAndSwap(nil, &first.Count)
+	stale := min(first.Count, *g.doubted.Load()) // a restore lowers the count
+	proves := func(m StoreMark) bool { return m.Stored >= m.awaited && (g.held.Load() || m.Stored > stale) }
 	if !proves(first.StoreMark) {
-		if _, err := l.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(wantedMarkKey, nil)}}); err != nil {
+		if _, err := g.conn.retry(ctx, kv.Txn{Then: []kv.Op{kv.Put(wantedMarkKey, nil)}}); err != nil {
 			return err
 		}
 	}
-	_, err = l.awaitMark(ctx, store, first, janitorPatience, proves)
+	_, err = g.awaitMark(ctx, store, first, janitorPatience, proves)
 	return err
 }
 
 // MarkStore is for a janitor. It returns a mark that has been both raised and confirmed since CheckMarks gave first. It fails with ErrWrongStore.
-func (l *Ledger) MarkStore(ctx context.Context, store blob.Store, first Marks) (Marks, error) {
+func (g *StoreGuard) MarkStore(ctx context.Context, store blob.Store, first Marks) (Marks, error) {
 	if first.WrongStore() {
 		return first, ErrWrongStore
 	}
-	return l.awaitMark(ctx, store, first, 0, func(m StoreMark) bool { return m.Stored == m.Count && m.Count > first.Count })
+	return g.awaitMark(ctx, store, first, 0, func(m StoreMark) bool { return m.Stored == m.Count && m.Count > first.Count })
 }
 
 // awaitMark returns marks that are enough. It makes one itself, unless another does within patience. Only one who has none makes a cluster's first, or one in a store that was wrong.
-func (l *Ledger) awaitMark(ctx context.Context, store blob.Store, m Marks, patience time.Duration, enough func(StoreMark) bool) (_ Marks, err error) {
+func (g *StoreGuard) awaitMark(ctx context.Context, store blob.Store, m Marks, patience time.Duration, enough func(StoreMark) bool) (_ Marks, err error) {
 	founds := patience == 0
 	for myTurn := founds; err == nil && !enough(m.StoreMark); {
 		if !myTurn {
 			count := m.Count
-			if err = l.pollMark(ctx, patience, enough); err == nil {
-				m, err = l.CheckMarks(ctx, store)
+			if err = g.pollMark(ctx, patience, enough); err == nil {
+				m, err = g.CheckMarks(ctx, store)
 			}
 			// Each raise spoils the one before, so a slow store must be given ever more time.
 			myTurn, patience = m.Count == count || m.Count == m.Stored, 2*patience
-		} else if (m.Stored == 0 || l.proof.refused.Load()) && !founds {
+		} else if (m.Stored == 0 || g.refused.Load()) && !founds {
 			err = ErrUnmarked
-		} else if m, err = l.raiseMark(ctx, store, m); errors.Is(err, ErrConflict) {
+		} else if m, err = g.raiseMark(ctx, store, m); errors.Is(err, ErrConflict) {
 			myTurn, patience = false, max(patience, markPatience)
-			m, err = l.CheckMarks(ctx, store)
+			m, err = g.CheckMarks(ctx, store)
 		}
 	}
 	if err == nil {
-		l.proof.hold(m.StoreMark)
+		g.hold(m.StoreMark)
 	}
 	return m, err
 }
 
-func (l *Ledger) pollMark(ctx context.Context, patience time.Duration, enough func(StoreMark) bool) error {
+func (g *StoreGuard) pollMark(ctx context.Context, patience time.Duration, enough func(StoreMark) bool) error {
 	for began := time.Now(); time.Since(began) < patience; {
 		if err := sleep(ctx, 20*time.Millisecond+time.Since(began)/8); err != nil {
 			return err
 		}
-		if m, err := l.GetStoreMark(ctx); err != nil || enough(m) {
+		if m, err := g.GetStoreMark(ctx); err != nil || enough(m) {
 			return err
 		}
 	}
@@ -189,8 +191,8 @@ func (l *Ledger) pollMark(ctx context.Context, patience time.Duration, enough fu
 }
 
 // raiseMark raises the count, puts it in the store and confirms it. It fails with ErrConflict if m is out of date, or another overtakes it.
-func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Marks, err error) {
-	if m.Unclaimed() && l.proof.takenEra.Load() != m.Era() && !m.WrongStore() { // no cluster runs on a store that is behind its own backup
+func (g *StoreGuard) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Marks, err error) {
+	if m.Unclaimed() && g.takenEra.Load() != m.Era() && !m.WrongStore() { // no cluster runs on a store that is behind its own backup
 		return m, ErrStoreInUse
 	}
 	m.Count = max(m.Count, m.Top) + 1
@@ -199,7 +201,7 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 	raise.require(kv.Unchanged(storedMarkKey, m.storedRev), ErrConflict)
 	raise.require(kv.Unchanged(restoredKey, m.restoredRev), ErrConflict)
 	raise.put(markKey, mustMarshal(&recordpb.Mark{Count: m.Count, EtcdCluster: m.etcd}))
-	if m.Rev, err = l.apply(ctx, raise); err != nil {
+	if m.Rev, err = g.conn.apply(ctx, raise); err != nil {
 		return m, err
 	}
 	putting := ctx
@@ -209,11 +211,11 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 	if err := store.Put(putting, StoreMarkName(m.Count), nil); err != nil {
 		return m, err
 	}
-	heard, err := l.hearAsks(putting, store)
+	heard, err := g.hearAsks(putting, store)
 	if err != nil {
 		return m, err
 	}
-	confirm, moves := new(change), !l.proof.held.Load()
+	confirm, moves := new(change), !g.held.Load()
 	if heard != m.heard {
 		confirm.put(heardKey, []byte(heard))
 	}
@@ -226,7 +228,7 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 	if confirm.put(storedMarkKey, binary.AppendUvarint(nil, m.Count)); moves {
 		confirm.put(storeMovedKey, nil)
 	}
-	if m.storedRev, err = l.apply(ctx, confirm); moves {
+	if m.storedRev, err = g.conn.apply(ctx, confirm); moves {
 		m.movedRev = m.storedRev
 	}
 	m.Stored, m.Top, m.heard, m.lacksSave = m.Count, m.Count, heard, false
@@ -235,20 +237,20 @@ func (l *Ledger) raiseMark(ctx context.Context, store blob.Store, m Marks) (_ Ma
 
 // AcceptStore makes a wrong store the cluster's, if isWhole says that it has all that the records need. No save is committed meanwhile.
 // It fails with ErrConflict if a role has gone on with another store.
-func (l *Ledger) AcceptStore(ctx context.Context, store blob.Store, isWhole func() (bool, error)) error {
-	m, err := l.CheckMarks(ctx, store)
+func (g *StoreGuard) AcceptStore(ctx context.Context, store blob.Store, isWhole func() (bool, error)) error {
+	m, err := g.CheckMarks(ctx, store)
 	if !errors.Is(err, ErrWrongStore) {
 		return err
 	}
 	doubt := new(change)
 	doubt.require(kv.Unchanged(markKey, m.Rev), ErrConflict)
 	doubt.put(storeMovedKey, binary.AppendUvarint(nil, m.Count+1))
-	if m.movedRev, err = l.apply(ctx, doubt); err != nil {
+	if m.movedRev, err = g.conn.apply(ctx, doubt); err != nil {
 		return err
 	}
 	if whole, err := isWhole(); err != nil || !whole {
 		return err
 	}
-	_, err = l.raiseMark(ctx, store, m)
+	_, err = g.raiseMark(ctx, store, m)
 	return err
 }

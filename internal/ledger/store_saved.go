@@ -126,11 +126,11 @@ func (n *newestObjects) noteFound(mark uint64) {
 
 // StoreSavedWitness puts w, which follows a save. From then on this process takes no store for its own that lacks it, and its
 // renewals publish it. The caller must keep it until PublishedWitness is a later one.
-func (l *Ledger) StoreSavedWitness(ctx context.Context, store blob.Store, w Witness) error {
-	if l.Level() < level.Four {
+func (g *StoreGuard) StoreSavedWitness(ctx context.Context, store blob.Store, w Witness) error {
+	if g.conn.knownLevel() < level.Four {
 		return store.Put(ctx, w.Name(), nil)
 	}
-	n := &l.proof.newest
+	n := &g.newest
 	n.mu.Lock()
 	saved := savedWitness{w, n.found}
 	n.mu.Unlock()
@@ -146,21 +146,21 @@ func (l *Ledger) StoreSavedWitness(ctx context.Context, store blob.Store, w Witn
 }
 
 // PublishedWitness is as etcd has last given it.
-func (l *Ledger) PublishedWitness() Witness {
-	n := &l.proof.newest
+func (g *StoreGuard) PublishedWitness() Witness {
+	n := &g.newest
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.published.Witness
 }
 
 // findLatest is findMark, but also looks for the last save's witness. It asks etcd only if that is missing.
-func (l *Ledger) findLatest(ctx context.Context, endpoint blob.View) error {
-	n := &l.proof.newest
+func (g *StoreGuard) findLatest(ctx context.Context, endpoint blob.View) error {
+	n := &g.newest
 	for {
 		mark, w := n.sought()
 		if w.count == 0 || n.lookFor(ctx, endpoint, w) {
 			if mark > w.mark {
-				if err := l.findMark(ctx, endpoint); err != nil {
+				if err := g.findMark(ctx, endpoint); err != nil {
 					return err
 				}
 			}
@@ -171,7 +171,7 @@ func (l *Ledger) findLatest(ctx context.Context, endpoint blob.View) error {
 		var unheard error
 		if n.seeks(w) {
 			asking, cancel := context.WithTimeout(ctx, RenewInterval)
-			_, unheard = l.GetStoreMark(asking)
+			_, unheard = g.GetStoreMark(asking)
 			cancel()
 		}
 		if !n.seeks(w) {
@@ -183,7 +183,7 @@ func (l *Ledger) findLatest(ctx context.Context, endpoint blob.View) error {
 		case err != nil:
 			return err
 		case slices.Contains(names, w.Name()), unheard != nil && w.Before(latest): // uploads go on without etcd
-			return l.findMark(ctx, endpoint)
+			return g.findMark(ctx, endpoint)
 		case n.seeks(w):
 			return ErrWrongStore
 		}
@@ -208,9 +208,9 @@ func (n *newestObjects) lookFor(ctx context.Context, endpoint blob.View, w saved
 }
 
 // NeedlessWitnesses returns the names of those that a janitor may delete after it has put a later mark than m.
-func (l *Ledger) NeedlessWitnesses(m Marks) []string {
+func (g *StoreGuard) NeedlessWitnesses(m Marks) []string {
 	_, earlier := Witnesses(m.Names)
-	if l.Level() < level.Four {
+	if g.conn.knownLevel() < level.Four {
 		return earlier
 	}
 	// A host may yet publish any of this era that is later than the published one.

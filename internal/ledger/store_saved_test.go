@@ -75,7 +75,7 @@ func rolesOnOneStore(t *testing.T) (store *replaceableStore, saver, other, janit
 		r := &role{t: t, etcd: &heldReplies{Store: etcd}}
 		r.Ledger = must(OpenStore(t.Context(), r.etcd))
 		t.Cleanup(func() { r.Close() })
-		r.self, r.store = must(r.Register(t.Context(), Member{Name: name, Role: Host})), r.PartOf(store)
+		r.self, r.store = must(r.Register(t.Context(), Member{Name: name, Role: Host})), r.Guard.PartOf(store)
 		return r
 	}
 	saver, other, janitor = start("saver"), start("other"), start("janitor")
@@ -86,7 +86,7 @@ func rolesOnOneStore(t *testing.T) (store *replaceableStore, saver, other, janit
 }
 
 func (r *role) mark() {
-	must(r.MarkStore(r.t.Context(), r.store, must(r.CheckMarks(r.t.Context(), r.store))))
+	must(r.Guard.MarkStore(r.t.Context(), r.store, must(r.Guard.CheckMarks(r.t.Context(), r.store))))
 }
 
 func (r *role) renew() { wantErr(r.t, "a renewal", r.Renew(r.t.Context(), r.self, nil), nil) }
@@ -98,7 +98,7 @@ func (r *role) save() (publish func()) {
 	wantErr(r.t, "a pack", r.putPack(), nil)
 	w, _, err := r.RaiseWitness(r.t.Context(), r.self)
 	wantErr(r.t, "raising a witness", err, nil)
-	wantErr(r.t, "storing it", r.StoreSavedWitness(r.t.Context(), r.store, w), nil)
+	wantErr(r.t, "storing it", r.Guard.StoreSavedWitness(r.t.Context(), r.store, w), nil)
 	return r.renew
 }
 
@@ -193,14 +193,14 @@ func TestARenewalPublishesOnlyALaterWitness(t *testing.T) {
 	for range 4 {
 		host := f.otherProcess(t)
 		w, _, err := host.RaiseWitness(f.ctx, f.a)
-		wantErr(t, "a witness", errors.Join(err, host.StoreSavedWitness(f.ctx, store, w)), nil)
+		wantErr(t, "a witness", errors.Join(err, host.Guard.StoreSavedWitness(f.ctx, store, w)), nil)
 		hosts, witnesses = append(hosts, host), append(witnesses, w)
 	}
 	latest := 0
 	for _, i := range []int{1, 0, 3, 2} {
 		wantErr(t, "a renewal", hosts[i].Renew(f.ctx, f.a, nil), nil)
-		if latest = max(latest, i); hosts[i].PublishedWitness() != witnesses[latest] {
-			t.Errorf("host %d has heard of %v, and the latest is %v", i, hosts[i].PublishedWitness(), witnesses[latest])
+		if latest = max(latest, i); hosts[i].Guard.PublishedWitness() != witnesses[latest] {
+			t.Errorf("host %d has heard of %v, and the latest is %v", i, hosts[i].Guard.PublishedWitness(), witnesses[latest])
 		}
 	}
 }

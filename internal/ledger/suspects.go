@@ -28,7 +28,7 @@ func (l *Ledger) Suspect(ctx context.Context, members ...Status) error {
 		changes[i].require(kv.Unchanged(beatPrefix+string(s.ID), s.Beat), ErrConflict)
 		changes[i].put(suspectPrefix+string(s.ID), binary.AppendVarint(nil, s.Beat))
 	}
-	return unlessConflict(l.applyEach(ctx, changes))
+	return unlessConflict(l.conn.applyEach(ctx, changes))
 }
 
 // decodeSuspicions returns the beat at which each member was last suspected.

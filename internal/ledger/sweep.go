@@ -30,31 +30,6 @@ func due(prefix string, now time.Time) kv.Op {
 	return kv.Op{Key: prefix, End: prefix + timeKey(now)}
 }
 
-// eachPage passes the keys in op's range to do, a page at a time.
-func (l *Ledger) eachPage(ctx context.Context, op kv.Op, do func([]kv.Pair) error) error {
-	for {
-		reply, err := l.readOne(ctx, op.First(sweepPage))
-		n := len(reply.Pairs)
-		if err != nil || n == 0 {
-			return err
-		}
-		op = op.After(reply.Pairs[n-1].Key)
-		if err := do(reply.Pairs); err != nil || n == reply.Count {
-			return err
-		}
-	}
-}
-
-// sweep is eachPage for work on unrelated records. A page that fails keeps no later one from its turn.
-func (l *Ledger) sweep(ctx context.Context, op kv.Op, do func([]kv.Pair) error) error {
-	var failure error
-	err := l.eachPage(ctx, op, func(pairs []kv.Pair) error {
-		failure = cmp.Or(do(pairs), failure)
-		return nil
-	})
-	return cmp.Or(err, failure)
-}
-
 func suffixes(pairs []kv.Pair, prefix string, skip int) []string {
 	names := make([]string, len(pairs))
 	for i, p := range pairs {
@@ -77,7 +52,7 @@ func revisions(pairs []kv.Pair) map[string]int64 {
 // the others by incarnation.
 func (l *Ledger) Tombstones(ctx context.Context) (map[IncarnationID][]string, error) {
 	waiting := map[IncarnationID][]string{}
-	return waiting, l.sweep(ctx, kv.Prefix(tombstonePrefix).Keys(), func(pairs []kv.Pair) error {
+	return waiting, l.conn.sweep(ctx, kv.Prefix(tombstonePrefix).Keys(), func(pairs []kv.Pair) error {
 		left, err := l.destroyIf(ctx, suffixes(pairs, tombstonePrefix, 0), func(s *Sandbox) bool { return s.Destroyed })
 		for _, s := range left {
 			waiting[s.Incarnation] = append(waiting[s.Incarnation], s.ID)
@@ -91,18 +66,18 @@ func (l *Ledger) Tombstones(ctx context.Context) (map[IncarnationID][]string, er
 func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 	now := clock.Now()
 	return errors.Join(
-		l.closeOrphanedUploads(ctx),
+		l.Uploads.closeOrphanedUploads(ctx),
 		l.removeStamps(ctx),
-		l.removeRefusals(ctx),
-		l.sweep(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {
+		l.conn.removeRefusals(ctx),
+		l.conn.sweep(ctx, kv.Prefix(shrunkPrefix).Keys(), func(hints []kv.Pair) error {
 			return inChunks(ctx, hints, kv.MaxOps/2, func(ctx context.Context, _ int, hints []kv.Pair) error {
 				return l.retireFamilies(ctx, hints, now)
 			})
 		}),
 		l.forget(ctx, clock, forgetPrefix, familyPrefix, ForkMemory),
 		l.forget(ctx, clock, spentExpiryPrefix, spentPrefix, KeyMemory),
-		l.sweep(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
-			return l.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
+		l.conn.sweep(ctx, kv.Prefix(lanePrefix), func(pairs []kv.Pair) error {
+			return l.conn.deleteUnchanged(ctx, slices.DeleteFunc(pairs, func(p kv.Pair) bool {
 				var m recordpb.Lane
 				return unmarshal(p, &m) != nil && string(p.Value) != barValue || !clock.Over(p.Rev, laneLifetime, decodeTime(m.Used).Add(laneLifetime))
 			}))
@@ -111,14 +86,14 @@ func (l *Ledger) Tidy(ctx context.Context, clock Clock) error {
 
 // forget deletes the keys under prefix whose entries in a time index have lasted for memory.
 func (l *Ledger) forget(ctx context.Context, clock Clock, index, prefix string, memory time.Duration) error {
-	return l.sweep(ctx, due(index, clock.Now()), func(pairs []kv.Pair) error {
+	return l.conn.sweep(ctx, due(index, clock.Now()), func(pairs []kv.Pair) error {
 		pairs = slices.DeleteFunc(pairs, func(p kv.Pair) bool { return !clock.Over(p.Rev, memory, timeIn(p.Key, index)) })
 		changes := make([]*change, len(pairs))
 		for i, p := range pairs {
 			changes[i] = consume(p)
 			changes[i].delete(prefix + suffix(p.Key, index, timeLen))
 		}
-		return unlessConflict(l.applyEach(ctx, changes))
+		return unlessConflict(l.conn.applyEach(ctx, changes))
 	})
 }
 
@@ -130,7 +105,7 @@ func (l *Ledger) retireFamilies(ctx context.Context, hints []kv.Pair, now time.T
 	for _, family := range families {
 		ops = append(ops, kv.Get(familyPrefix+family), kv.Prefix(sandboxPrefix+family).Count())
 	}
-	res, err := l.read(ctx, ops...)
+	res, err := l.conn.read(ctx, ops...)
 	if err != nil {
 		return err
 	}
@@ -153,19 +128,19 @@ func (l *Ledger) retireFamilies(ctx context.Context, hints []kv.Pair, now time.T
 		ch.put(receipt.Key, mustMarshal(&m))
 		ch.put(forgetPrefix+timeKey(now.Add(ForkMemory))+family, nil)
 	}
-	return unlessConflict(l.applyEach(ctx, changes))
+	return unlessConflict(l.conn.applyEach(ctx, changes))
 }
 
 // Revision returns etcd's present revision.
 func (l *Ledger) Revision(ctx context.Context) (int64, error) {
-	res, err := l.read(ctx, kv.Get(clusterKey))
+	res, err := l.conn.read(ctx, kv.Get(clusterKey))
 	return res.Rev, err
 }
 
 // CompactHistory lets etcd forget what came before rev. A ReadRoots or a write
 // that still needs it fails, so keep a few minutes.
 func (l *Ledger) CompactHistory(ctx context.Context, rev int64) error {
-	if err := l.store.Compact(ctx, rev); !errors.Is(err, kv.ErrCompacted) {
+	if err := l.conn.store.Compact(ctx, rev); !errors.Is(err, kv.ErrCompacted) {
 		return err
 	}
 	return nil

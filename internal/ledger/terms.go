@@ -106,7 +106,7 @@ func (e *Enrolment) Keep(ctx context.Context, renew func(context.Context) error)
 
 // enrol writes only to a store that has the cluster's mark, by which janitors know where to revoke.
 func (e *Enrolment) enrol(ctx context.Context) error {
-	mark, err := e.ledger.GetStoreMark(ctx)
+	mark, err := e.ledger.Guard.GetStoreMark(ctx)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (l *Ledger) TakeTurn(ctx context.Context, name string) (done func(), err er
 	key, holder := turnPrefix+DeriveID("turn", name), rand.Text()
 	// put writes the key if it is still at rev, and returns it as it then is.
 	put := func(ctx context.Context, rev int64) (kv.Pair, error) {
-		res, err := l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(key, rev)}, Then: []kv.Op{kv.Put(key, []byte(holder))}, Else: []kv.Op{kv.Get(key)}})
+		res, err := l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(key, rev)}, Then: []kv.Op{kv.Put(key, []byte(holder))}, Else: []kv.Op{kv.Get(key)}})
 		if err != nil || res.Succeeded {
 			return kv.Pair{Value: []byte(holder), Rev: res.Rev}, err
 		}
@@ -34,7 +34,7 @@ func (l *Ledger) TakeTurn(ctx context.Context, name string) (done func(), err er
 			turn, err = put(ctx, was)
 		} else if err = sleep(ctx, turnLook); err == nil {
 			var reply kv.Reply
-			reply, err = l.readOne(ctx, kv.Get(key))
+			reply, err = l.conn.readOne(ctx, kv.Get(key))
 			turn = reply.One()
 		}
 		if err != nil {
@@ -57,7 +57,7 @@ func (l *Ledger) TakeTurn(ctx context.Context, name string) (done func(), err er
 			}
 		}
 		// If this fails, the next waiter takes the turn for its silence.
-		_, _ = l.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(key, turn.Rev)}, Then: []kv.Op{kv.Delete(key)}})
+		_, _ = l.conn.retry(ctx, kv.Txn{If: []kv.Cmp{kv.Unchanged(key, turn.Rev)}, Then: []kv.Op{kv.Delete(key)}})
 	}()
 	return done, nil
 }

@@ -21,14 +21,17 @@ func decodeUpload(p kv.Pair) (id pack.UploadID, err error) {
 	return id, nil
 }
 
+// Uploads opens and closes the uploads that keep new packs from garbage collection.
+type Uploads struct{ conn *connection }
+
 // OpenUpload returns a new upload, whose packs are safe from collection until it
 // is closed. Call it before writing the first one.
-func (l *Ledger) OpenUpload(ctx context.Context, inc *Incarnation) (pack.UploadID, error) {
+func (ups *Uploads) OpenUpload(ctx context.Context, inc *Incarnation) (pack.UploadID, error) {
 	id := pack.NewUploadID()
 	ch := new(change)
 	ch.requireLive(inc.ID)
 	ch.put(uploadKey(inc.ID, id), nil)
-	if _, err := l.apply(ctx, ch); err != nil {
+	if _, err := ups.conn.apply(ctx, ch); err != nil {
 		if errors.Is(err, ErrUnknown) {
 			inc.abandon(id)
 		}
@@ -40,10 +43,10 @@ func (l *Ledger) OpenUpload(ctx context.Context, inc *Incarnation) (pack.UploadI
 // CloseUpload succeeds for an upload that is closed already. Once it has, no
 // commit from the upload can land, not even one that returned ErrUnknown. If it
 // fails, a later Renew closes the upload.
-func (l *Ledger) CloseUpload(ctx context.Context, inc *Incarnation, id pack.UploadID) error {
+func (ups *Uploads) CloseUpload(ctx context.Context, inc *Incarnation, id pack.UploadID) error {
 	ch := new(change)
 	ch.delete(uploadKey(inc.ID, id))
-	_, err := l.apply(ctx, ch)
+	_, err := ups.conn.apply(ctx, ch)
 	if err != nil {
 		inc.abandon(id)
 	}
@@ -54,12 +57,12 @@ func (l *Ledger) CloseUpload(ctx context.Context, inc *Incarnation, id pack.Uplo
 func (inc *Incarnation) CloseUploadLater(id pack.UploadID) { inc.abandon(id) }
 
 // CloseLeftUploads closes now what the next Renew would.
-func (l *Ledger) CloseLeftUploads(ctx context.Context, inc *Incarnation) error {
+func (ups *Uploads) CloseLeftUploads(ctx context.Context, inc *Incarnation) error {
 	ids, deletions := inc.leftUploads()
 	if len(ids) == 0 {
 		return nil
 	}
-	_, err := l.retry(ctx, kv.Txn{Then: deletions})
+	_, err := ups.conn.retry(ctx, kv.Txn{Then: deletions})
 	if err == nil {
 		inc.noteClosed(ids)
 	}
@@ -89,22 +92,22 @@ func (inc *Incarnation) abandon(id pack.UploadID) {
 }
 
 // closeUploadsOf is for an incarnation that can open no more.
-func (l *Ledger) closeUploadsOf(ctx context.Context, owner IncarnationID) error {
-	reply, err := l.readOne(ctx, kv.Prefix(uploadPrefix+string(owner)).Keys())
+func (ups *Uploads) closeUploadsOf(ctx context.Context, owner IncarnationID) error {
+	reply, err := ups.conn.readOne(ctx, kv.Prefix(uploadPrefix+string(owner)).Keys())
 	if err != nil {
 		return err
 	}
-	return l.deleteUnchanged(ctx, reply.Pairs)
+	return ups.conn.deleteUnchanged(ctx, reply.Pairs)
 }
 
 // closeOrphanedUploads closes the uploads of all incarnations that are not live.
-func (l *Ledger) closeOrphanedUploads(ctx context.Context) error {
-	res, err := l.read(ctx, kv.Prefix(uploadPrefix).Keys(), kv.Prefix(beatPrefix).Keys())
+func (ups *Uploads) closeOrphanedUploads(ctx context.Context) error {
+	res, err := ups.conn.read(ctx, kv.Prefix(uploadPrefix).Keys(), kv.Prefix(beatPrefix).Keys())
 	if err != nil {
 		return err
 	}
 	live := incarnations(res.Replies[1], beatPrefix)
-	return l.deleteUnchanged(ctx, slices.DeleteFunc(res.Replies[0].Pairs, func(p kv.Pair) bool {
+	return ups.conn.deleteUnchanged(ctx, slices.DeleteFunc(res.Replies[0].Pairs, func(p kv.Pair) bool {
 		rest := suffix(p.Key, uploadPrefix, 0)
 		return live[rest[:min(len(rest), nameLen)]]
 	}))
@@ -116,15 +119,6 @@ func incarnations(reply kv.Reply, prefix string) map[string]bool {
 		set[suffix(p.Key, prefix, 0)] = true
 	}
 	return set
-}
-
-// deleteUnchanged deletes those of pairs that are still as they were read.
-func (l *Ledger) deleteUnchanged(ctx context.Context, pairs []kv.Pair) error {
-	changes := make([]*change, len(pairs))
-	for i, p := range pairs {
-		changes[i] = consume(p)
-	}
-	return unlessConflict(l.applyEach(ctx, changes))
 }
 
 // consume returns a change that deletes p, if it is unchanged.

@@ -12,9 +12,9 @@ func TestUploadsOpenAndCloseInOtherTransactions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := setUpOn(t, kvtest.New())
 		all := f.fork(16, Sandbox{})
-		alone := must(f.OpenUpload(Unhurried(f.ctx), f.a))
+		alone := must(f.Uploads.OpenUpload(Unhurried(f.ctx), f.a))
 		before, opened := must(f.Revision(f.ctx)), make(chan pack.UploadID)
-		go func() { opened <- must(f.OpenUpload(Unhurried(f.ctx), f.a)) }()
+		go func() { opened <- must(f.Uploads.OpenUpload(Unhurried(f.ctx), f.a)) }()
 		synctest.Wait()
 		wantErr(t, "claim", f.claim(f.a, all...), nil)
 		f.a.CloseUploadLater(<-opened)
@@ -23,7 +23,7 @@ func TestUploadsOpenAndCloseInOtherTransactions(t *testing.T) {
 			t.Errorf("after %d transactions, %d uploads are open", txns, open)
 		}
 		f.a.CloseUploadLater(alone)
-		if err := f.CloseLeftUploads(f.ctx, f.a); err != nil || f.count(uploadPrefix) != 0 {
+		if err := f.Uploads.CloseLeftUploads(f.ctx, f.a); err != nil || f.count(uploadPrefix) != 0 {
 			t.Errorf("an upload is left: %v", err)
 		}
 	})

@@ -59,8 +59,8 @@ func (m *Members) watch(ctx context.Context, interval time.Duration) (*Members, 
 		return nil, err
 	}
 	go func() {
-		for sleep(ctx, interval) == nil && m.ledger.closed.Err() == nil {
-			if err := m.Refresh(ctx); err != nil && ctx.Err() == nil && m.ledger.closed.Err() == nil {
+		for sleep(ctx, interval) == nil && m.ledger.conn.closed.Err() == nil {
+			if err := m.Refresh(ctx); err != nil && ctx.Err() == nil && m.ledger.conn.closed.Err() == nil {
 				slog.Warn("reading members", "err", err)
 			}
 		}
@@ -78,9 +78,9 @@ func (m *Members) Refresh(ctx context.Context) error {
 	retried := false
 	timeout := func(try int) time.Duration {
 		retried = try > 0
-		return m.ledger.timeout(try)
+		return m.ledger.conn.timeout(try)
 	}
-	res, err := m.ledger.retryWithin(ctx, kv.Txn{
+	res, err := m.ledger.conn.retryWithin(ctx, kv.Txn{
 		If:   []kv.Cmp{kv.Unchanged(rosterKey, old.roster)},
 		Then: beats,
 		Else: append(slices.Clone(beats), kv.Get(rosterKey), readMembers(), kv.Prefix(missingPrefix).Keys(), kv.Get(levelKey), kv.Prefix(suspectPrefix)),
@@ -95,10 +95,10 @@ func (m *Members) Refresh(ctx context.Context) error {
 			return err
 		}
 		next.setMissing(res.Replies[len(beats)+2].Pairs)
-		m.ledger.noteLevel(res.Replies[len(beats)+3].One())
+		m.ledger.conn.noteLevel(res.Replies[len(beats)+3].One())
 		next.suspicions = decodeSuspicions(res.Replies[len(beats)+4].Pairs)
 	}
-	m.ledger.lanes.members.Store(int64(len(next.list)))
+	m.ledger.conn.lanes.members.Store(int64(len(next.list)))
 	if m.loads {
 		if err := next.setBeats(old, res.Replies[0].Pairs); err != nil {
 			return err

@@ -64,7 +64,7 @@ func Witnesses(names []string) (latest Witness, earlier []string) {
 // NoticeRestore with the store's names since it started. It fails as Renew does.
 func (l *Ledger) RaiseWitness(ctx context.Context, inc *Incarnation) (w Witness, rev int64, err error) {
 	// Landing late or twice only raises the count further.
-	res, err := l.retry(ctx, kv.Txn{Then: inc.raise()})
+	res, err := l.conn.retry(ctx, kv.Txn{Then: inc.raise()})
 	if err != nil {
 		return w, 0, err
 	}

@@ -24,10 +24,10 @@ func TestACommitBringsItsWitness(t *testing.T) {
 	for _, siblings := range []int{1, 16} {
 		f := setUp(t)
 		all := f.fork(siblings, Sandbox{})
-		before := must(f.GetStoreMark(f.ctx))
+		before := must(f.Guard.GetStoreMark(f.ctx))
 		wantErr(t, "claim", f.claim(f.a, all...), nil)
 		w, rev, err := f.WitnessSince(f.ctx, f.a, all[0].Rev)
-		if names := []string{w.Name()}; err != nil || !before.Behind(names) || must(f.GetStoreMark(f.ctx)).Behind(names) {
+		if names := []string{w.Name()}; err != nil || !before.Behind(names) || must(f.Guard.GetStoreMark(f.ctx)).Behind(names) {
 			t.Errorf("%v does not tell etcd before the claim from etcd after it: %v", names, err)
 		}
 		if now := must(f.Revision(f.ctx)); rev != all[0].Rev || now != rev {
@@ -40,7 +40,7 @@ func TestACommitWhoseReplyIsLostGetsNoEarlierWitness(t *testing.T) {
 	f := setUpOn(t, kvtest.New())
 	all := f.fork(2, Sandbox{})
 	wantErr(t, "claim", f.claim(f.a, all[0]), nil)
-	before := must(f.GetStoreMark(f.ctx))
+	before := must(f.Guard.GetStoreMark(f.ctx))
 	f.etcd.onNextWrite(func(ctx context.Context, txn kv.Txn) (kv.Result, error) {
 		must(f.etcd.Store.Txn(ctx, txn))
 		return kv.Result{}, errors.New("lost")
@@ -64,7 +64,7 @@ func TestCommitsAfterARestoreDoNotHideIt(t *testing.T) {
 	etcd.Store(backup)
 	again := must(f.GetSandbox(f.ctx, all[0].ID))
 	wantErr(t, "second claim", f.claim(f.a, again), nil)
-	if !must(f.GetStoreMark(f.ctx)).Behind([]string{w.Name()}) {
+	if !must(f.Guard.GetStoreMark(f.ctx)).Behind([]string{w.Name()}) {
 		t.Error("etcd has caught up with the store")
 	}
 	_, _, err = f.WitnessSince(f.ctx, f.a, again.Rev)

@@ -56,7 +56,7 @@ func TestASpareJanitorDoesNotLiftTheCapacity(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	records := must(ledger.Open(ctx, ledger.Config{Endpoints: s.etcd.Endpoints()}))(t)
 	defer records.Close()
-	if capacity := must(records.GetStorage(ctx))(t).Capacity; capacity != 600<<20 {
+	if capacity := must(records.Accounts.GetStorage(ctx))(t).Capacity; capacity != 600<<20 {
 		t.Errorf("the capacity is %d", capacity)
 	}
 }
@@ -133,7 +133,7 @@ func TestARoleLogsInAgainAfterARestore(t *testing.T) {
 	current.Store(s.etcd)
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	if _, err := records.GetStoreMark(ctx); err != nil {
+	if _, err := records.Guard.GetStoreMark(ctx); err != nil {
 		t.Errorf("after the restore: %v", err)
 	}
 }

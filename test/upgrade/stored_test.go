@@ -97,7 +97,7 @@ func (in *inventory) addSaves(c *clustertest.Cluster) {
 	defer func() { check(in.t, records.HoldCollection(ctx, false, "")) }()
 	store, err := blob.Open(ctx, filepath.Join(c.Dir, "store"))
 	check(in.t, err)
-	chunks, err := cache.New(cache.Config{Store: records.PartOf(store)})
+	chunks, err := cache.New(cache.Config{Store: records.Guard.PartOf(store)})
 	check(in.t, err)
 	_, err = records.ReadRoots(ctx, 0, func(r ledger.Record) {
 		manifest, err := snapshot.Open(ctx, chunks, *ledger.RootOf(r))

@@ -41,11 +41,11 @@ type hostLedger struct {
 }
 
 func (l hostLedger) OpenUpload(ctx context.Context) (pack.UploadID, error) {
-	return l.records.OpenUpload(ctx, l.self)
+	return l.records.Uploads.OpenUpload(ctx, l.self)
 }
 
 func (l hostLedger) CloseUpload(id pack.UploadID) {
-	go func() { _ = l.records.CloseUpload(context.Background(), l.self, id) }()
+	go func() { _ = l.records.Uploads.CloseUpload(context.Background(), l.self, id) }()
 }
 
 // oneChunk is a scratch pack with an empty snapshot.
