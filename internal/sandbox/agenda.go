@@ -2,10 +2,12 @@ package sandbox
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/jail"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
@@ -76,7 +78,8 @@ func (j *jobs) reviewStandstill() {
 	if !activity.LastCall.Before(since) {
 		ran, idleFrom = r.processes.RanSince(stopped), stopped
 	}
-	if !s.is(starting) && !awaited && ended == nil && ran(r.jail.PID()) && !r.initIsIdleSince(idleFrom) {
+	hasReaped := func(j *jail.Jail) bool { return ran(j.PID()) && !initIsIdleSince(j, idleFrom) }
+	if !s.is(starting) && !awaited && ended == nil && slices.ContainsFunc(r.jail.Containers(), hasReaped) {
 		sessions = append(sessions, 0)
 	}
 	s.commands.MarkHeldUp(since, sessions)
@@ -84,9 +87,9 @@ func (j *jobs) reviewStandstill() {
 
 // initIsIdleSince is exact where RanSince is not: that may count time which was stolen from the core as a later run.
 // An init that sleeps has told of every process that it has reaped.
-func (r *run) initIsIdleSince(since time.Time) bool {
-	status, err := tracee.ReadFields(r.jail.PID(), "status")
-	return err == nil && strings.HasPrefix(status.Get("State"), "S") && !r.jail.SpokeSince(since)
+func initIsIdleSince(j *jail.Jail, since time.Time) bool {
+	status, err := tracee.ReadFields(j.PID(), "status")
+	return err == nil && strings.HasPrefix(status.Get("State"), "S") && !j.SpokeSince(since)
 }
 
 // threads returns the session of each of its programs' threads.
@@ -94,8 +97,8 @@ func (r *run) threads() map[int]uint32 {
 	sessions := map[int]uint32{}
 	for _, thread := range r.jail.Cgroup().ThreadIDs() {
 		status, err := tracee.ReadFields(thread, "status")
-		if err == nil && thread != r.jail.PID() && !strings.HasPrefix(status.Get("State"), "Z") {
-			sessions[thread] = stall.SessionOf(status)
+		if err == nil && !r.jail.IsInit(thread) && !strings.HasPrefix(status.Get("State"), "Z") {
+			sessions[thread] = r.processes.SessionOf(thread, status)
 		}
 	}
 	return sessions

@@ -67,6 +67,12 @@ func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdl
 		f.thaw()
 		return nil, err
 	}
+	now, err := s.containers.asIn(r.jail)
+	if err != nil {
+		f.thaw()
+		return nil, err
+	}
+	s.containers = now
 	return f, nil
 }
 

@@ -55,12 +55,15 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 		shown.Linked = cgroupLinks
 	}
 	gauge := newGauge(s)
+	live, onExit := func(container int) map[string]string { return l.liveFiles(gauge, container) }, s.commands.HearExits()
 	j, err := s.rt.jails.Start(ctx, jail.Options{
-		ID: s.id, Shown: shown, Live: l.liveFiles(gauge),
-		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: s.commands.HearExits(),
+		ID: s.id, Shown: shown, Live: live(0), Containers: s.containers.forJail(live, onExit),
+		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: onExit,
 		MemoryBytes: s.Resources.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})
-	if err != nil && s.trial && !isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP) { // only those can come from its files
+	if failed, ok := errors.AsType[*jail.MountError](err); ok && isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP, unix.EROFS, unix.EEXIST, unix.EBUSY) && !s.trial {
+		return api.Errorf(api.Invalid, "a container's files have no place for a volume: cannot %v", failed)
+	} else if err != nil && s.trial && !isAny(err, unix.ENOTDIR, unix.EISDIR, unix.ELOOP) { // only those can come from its files
 		return api.Errorf(api.Unavailable, "%v", err)
 	} else if err != nil {
 		return err
@@ -77,7 +80,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	r := &run{rt: s.rt, jail: j, mapped: imagePacks(image), kills: kills, gauge: gauge}
 	r.memory = s.rt.pager.NewGroup(func(why error) { s.launcher.failMemory(r, why) })
 	s.rt.cfg.Scratch.Retain(r.mapped)
-	if r.processes, err = process.Open(j.PID(), r.memory); err != nil {
+	if err := l.openProcesses(r); err != nil {
 		r.close()
 		return err
 	}
@@ -117,8 +120,6 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	r.processes.SetLevel(s.level)
 	r.processes.SetFreezer(j)
 	r.processes.SetAdmitter(s.admitLargeCall)
-	r.processes.SetDisk(process.Disk{Tree: s.Disks.tree, Reader: s.rt.cfg.Chunks, OpenWritten: s.Disks.main.OpenWritten, Filler: s.Disks.main, Copying: s.watchdog.watchCopy,
-		AnnounceFirstTries: s.rt.cfg.Files.AnnounceFirstTries})
 	gauge.watch(r)
 	r.processes.ShowMachine(process.Machine{
 		CPUs: shown.CPUs, MemoryBytes: shown.MemoryBytes, Usage: gauge.usage, UptimeOffset: s.clock.offsets().Boottime,
@@ -213,7 +214,7 @@ func (l *launcher) restore(ctx context.Context, r *run, image *process.Image, op
 			return fmt.Errorf("a process was killed: %w", unix.ENOMEM)
 		}
 		if threads := group.Threads(); threads > limit && options.Occasion == process.Forking {
-			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-1, s.limits.Processes) // less init
+			return api.Errorf(api.LimitExceeded, "the snapshot has %d processes and threads, and the limit is %d", threads-r.jail.Inits(), s.limits.Processes)
 		}
 		if err := l.mayRun(); err != nil {
 			return err

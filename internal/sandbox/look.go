@@ -55,7 +55,7 @@ func (w *threadWatch) look(r *run, now time.Time, elapsed time.Duration) stall.L
 			continue
 		}
 		threads[id] = t
-		if t.wait == stall.Asleep && t.since.Equal(now) && id != r.jail.PID() {
+		if t.wait == stall.Asleep && t.since.Equal(now) && !r.jail.IsInit(id) {
 			resting = append(resting, id)
 		}
 		ran += max(t.ran-was.ran, 0)
@@ -117,7 +117,7 @@ func (r *run) lookAtThread(id int, was seenThread, now time.Time, elapsed time.D
 	moved := was.since.IsZero() || t.runs != was.runs || t.ran != was.ran
 	if moved || was.wait != stall.Asleep {
 		status, _ := tracee.ReadFields(id, "status")
-		t.wait, t.process, t.session = stall.WaitAgain(id, status, was.slept), int(status.Uint("Tgid", 10)), stall.SessionOf(status)
+		t.wait, t.process, t.session = stall.WaitAgain(id, status, was.slept), int(status.Uint("Tgid", 10)), r.processes.SessionOf(id, status)
 		if t.wait != stall.Runnable {
 			t.slept = t.wait
 		}
@@ -140,7 +140,7 @@ func (r *run) lookAtThread(id int, was seenThread, now time.Time, elapsed time.D
 // waiters returns the threads that wait for the host, but init.
 func (w *threadWatch) waiters(r *run) (threads []command.Thread) {
 	for id, t := range w.threads {
-		if t.wait.OnHost() && id != r.jail.PID() {
+		if t.wait.OnHost() && !r.jail.IsInit(id) {
 			threads = append(threads, command.Thread{Process: t.process, Session: t.session})
 		}
 	}

@@ -69,11 +69,17 @@ func (s *Sandbox) setNetwork(r *run, network *api.Network) error {
 	if err != nil {
 		return err
 	}
-	return r.jail.Network().SetPolicy(egress.Policy{
+	policy := egress.Policy{
 		Allow: ranges, Names: names, Known: &s.knownNames,
 		OnShortage: func() { s.commands.Harm("its host refused a connection, as its sandboxes together have too many") },
 		Deny:       r.rt.denies, Withheld: s.withholdsEgress, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
-	})
+	}
+	for i, j := range r.jail.Containers() {
+		if j.OwnsNetwork() && (len(s.containers) == 0 || !s.containers[i].NoNetwork) {
+			err = errors.Join(err, j.Network().SetPolicy(policy))
+		}
+	}
+	return err
 }
 
 // SetDeny names what egress must not reach beside Config.Deny, such as the

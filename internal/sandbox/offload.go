@@ -84,8 +84,10 @@ func (p *parking) offloadRun(ctx context.Context, r *run) error {
 	err = s.contain(func() error {
 		return r.processes.OffloadWatched(ctx, func() func() error { return s.captures.watchFrozen(r) })
 	})
-	for _, mounts := range r.processes.TakeUncovered(s.rt.cfg.Files.StatDir(), r.gauge.id) {
-		_ = r.jail.Cover(s.life, mounts) // the process may have ended
+	for i, container := range r.processes.Containers() {
+		for _, mounts := range container.TakeUncovered(s.rt.cfg.Files.StatDir(), r.gauge.id) {
+			_ = r.jail.Containers()[i].Cover(s.life, mounts) // the process may have ended
+		}
 	}
 	if errors.Is(err, process.ErrTorn) {
 		s.end(api.Errorf(api.SandboxLost, "the sandbox was stopped, as offloading its memory failed halfway: %v", err))

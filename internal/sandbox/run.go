@@ -71,7 +71,7 @@ func (l *launcher) retire(r *run) {
 
 func (r *run) close() {
 	r.jail.Close()
-	gauges.Delete(r.gauge.id)
+	r.gauge.close()
 	r.kills.Close()
 	if r.processes != nil {
 		r.processes.Close()

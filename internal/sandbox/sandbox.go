@@ -47,6 +47,8 @@ type Sandbox struct {
 	// knownNames outlives each jail, as programs keep addresses.
 	knownNames egress.KnownNames
 	fromImage  bool // see Options
+	// containers changes only under the whole gate, and only in where its mounts are.
+	containers containers
 
 	Disks     Disks
 	Resources Resources
@@ -238,7 +240,7 @@ func (s *Sandbox) Usage() *api.Usage {
 	if r != nil {
 		group := r.jail.Cgroup()
 		usage.PrivateBytes = r.privateBytes()
-		usage.Threads = uint32(max(group.Threads(), 1) - 1) // less init
+		usage.Threads = uint32(max(group.Threads(), r.jail.Inits()) - r.jail.Inits())
 		usage.CpuUs += group.CPUMicros()
 	}
 	return usage

@@ -53,7 +53,7 @@ func (rt *Runtime) shapeOf(ctx context.Context, c *Capture, limits *api.Limits, 
 	}
 	sum := sha256.New()
 	image := &process.Image{State: state.Processes, Memory: manifest.Memory, Needs: state.Needs}
-	opened, err := process.WriteShape(ctx, sum, image, occasion, rt.cfg.Chunks)
+	inEach, err := process.WriteShape(ctx, sum, image, occasion, rt.cfg.Chunks)
 	if err != nil {
 		return shape{}, err
 	}
@@ -70,9 +70,7 @@ func (rt *Runtime) shapeOf(ctx context.Context, c *Capture, limits *api.Limits, 
 		}
 		fmt.Fprintf(sum, "%q\n", encoded)
 	}
-	for _, path := range mountPoints {
-		opened[path] = fds.Use{Maps: opened[path].Maps}
-	}
+	opened := containers(state.Containers).openedOnDisk(inEach)
 	paths := make([]openedPath, 0, len(opened))
 	for _, path := range slices.Sorted(maps.Keys(opened)) {
 		paths = append(paths, openedPath{strings.TrimPrefix(path, "/"), opened[path]})

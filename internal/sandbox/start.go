@@ -73,9 +73,6 @@ func (rt *Runtime) open(ctx context.Context, root snapshot.Root) (manifest *snap
 
 func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) (*Sandbox, error) {
 	defer phase.Enter(ctx, phase.Restore)()
-	if len(opts.Spec.GetContainers()) > 0 {
-		return nil, api.Errorf(api.Incompatible, "this host cannot run several containers in one sandbox")
-	}
 	opened := phase.Enter(ctx, phase.Fetch)
 	manifest, done, err := rt.open(ctx, root)
 	defer done()
@@ -90,6 +87,9 @@ func (rt *Runtime) start(ctx context.Context, root snapshot.Root, opts Options) 
 		err = convertEarlier(state)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if state.Containers, err = containersOf(state, opts); err != nil {
 		return nil, err
 	}
 	if opts.trial {
@@ -153,7 +153,7 @@ func (rt *Runtime) newSandbox(root snapshot.Root, manifest *snapshot.Manifest, s
 	}
 	s.life, s.finish = context.WithCancelCause(context.Background())
 	s.fromImage, s.leftImage = opts.FromImage, leaveImage(state, opts.FromImage)
-	s.graftsLeftImage = state.GraftsLeftImage
+	s.graftsLeftImage, s.containers = state.GraftsLeftImage, state.Containers
 	if !opts.FromImage || state.Needs != "" { // without needs it has no processes
 		s.loadKnownNames(state.KnownNames)
 	}

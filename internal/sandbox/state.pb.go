@@ -57,7 +57,9 @@ type State struct {
 	// From level 4: when its boot clock was zero, by the wall clock.
 	BootedUnixNs int64 `protobuf:"varint,9,opt,name=booted_unix_ns,json=bootedUnixNs,proto3" json:"booted_unix_ns,omitempty"`
 	// From level 4: the CPU time that it and its ancestors have used.
-	CpuUs         uint64 `protobuf:"varint,10,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	CpuUs uint64 `protobuf:"varint,10,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	// From level 4: its containers, if it has any and has run.
+	Containers    []*ContainerState `protobuf:"bytes,11,rep,name=containers,proto3" json:"containers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,90 @@ func (x *State) GetCpuUs() uint64 {
 	return 0
 }
 
+func (x *State) GetContainers() []*ContainerState {
+	if x != nil {
+		return x.Containers
+	}
+	return nil
+}
+
+// A ContainerState is what a restore needs of a forkyard.v1.Container.
+type ContainerState struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Name          string                  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hostname      string                  `protobuf:"bytes,2,opt,name=hostname,proto3" json:"hostname,omitempty"`
+	NetworkOf     string                  `protobuf:"bytes,3,opt,name=network_of,json=networkOf,proto3" json:"network_of,omitempty"`
+	NoNetwork     bool                    `protobuf:"varint,4,opt,name=no_network,json=noNetwork,proto3" json:"no_network,omitempty"`
+	Mounts        []*ContainerState_Mount `protobuf:"bytes,5,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContainerState) Reset() {
+	*x = ContainerState{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContainerState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContainerState) ProtoMessage() {}
+
+func (x *ContainerState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContainerState.ProtoReflect.Descriptor instead.
+func (*ContainerState) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ContainerState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ContainerState) GetHostname() string {
+	if x != nil {
+		return x.Hostname
+	}
+	return ""
+}
+
+func (x *ContainerState) GetNetworkOf() string {
+	if x != nil {
+		return x.NetworkOf
+	}
+	return ""
+}
+
+func (x *ContainerState) GetNoNetwork() bool {
+	if x != nil {
+		return x.NoNetwork
+	}
+	return false
+}
+
+func (x *ContainerState) GetMounts() []*ContainerState_Mount {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
 type KnownName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -242,7 +328,7 @@ type KnownName struct {
 
 func (x *KnownName) Reset() {
 	*x = KnownName{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +340,7 @@ func (x *KnownName) String() string {
 func (*KnownName) ProtoMessage() {}
 
 func (x *KnownName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +353,7 @@ func (x *KnownName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownName.ProtoReflect.Descriptor instead.
 func (*KnownName) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KnownName) GetName() string {
@@ -300,7 +386,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +398,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +411,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Agenda) GetDueNs() int64 {
@@ -368,7 +454,7 @@ type DiskRoom struct {
 
 func (x *DiskRoom) Reset() {
 	*x = DiskRoom{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +466,7 @@ func (x *DiskRoom) String() string {
 func (*DiskRoom) ProtoMessage() {}
 
 func (x *DiskRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +479,7 @@ func (x *DiskRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRoom.ProtoReflect.Descriptor instead.
 func (*DiskRoom) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskRoom) GetOwn() int64 {
@@ -431,7 +517,7 @@ type DiskGrowth struct {
 
 func (x *DiskGrowth) Reset() {
 	*x = DiskGrowth{}
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +529,7 @@ func (x *DiskGrowth) String() string {
 func (*DiskGrowth) ProtoMessage() {}
 
 func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +542,7 @@ func (x *DiskGrowth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskGrowth.ProtoReflect.Descriptor instead.
 func (*DiskGrowth) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DiskGrowth) GetLimit() int64 {
@@ -480,11 +566,72 @@ func (x *DiskGrowth) GetBytes() int64 {
 	return 0
 }
 
+type ContainerState_Mount struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// Where it is now. A program may have moved a directory above it.
+	Path          []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	ReadOnly      bool   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContainerState_Mount) Reset() {
+	*x = ContainerState_Mount{}
+	mi := &file_internal_sandbox_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContainerState_Mount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContainerState_Mount) ProtoMessage() {}
+
+func (x *ContainerState_Mount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContainerState_Mount.ProtoReflect.Descriptor instead.
+func (*ContainerState_Mount) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_state_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *ContainerState_Mount) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *ContainerState_Mount) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ContainerState_Mount) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\x96\a\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xd8\a\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -508,10 +655,25 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x0fpeak_disk_bytes\x18\xc8\x01 \x01(\x04R\rpeakDiskBytes\x12$\n" +
 	"\x0ebooted_unix_ns\x18\t \x01(\x03R\fbootedUnixNs\x12\x15\n" +
 	"\x06cpu_us\x18\n" +
-	" \x01(\x04R\x05cpuUs\x1aB\n" +
+	" \x01(\x04R\x05cpuUs\x12@\n" +
+	"\n" +
+	"containers\x18\v \x03(\v2 .forkyard.sandbox.ContainerStateR\n" +
+	"containers\x1aB\n" +
 	"\x14GraftsLeftImageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"9\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x90\x02\n" +
+	"\x0eContainerState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bhostname\x18\x02 \x01(\tR\bhostname\x12\x1d\n" +
+	"\n" +
+	"network_of\x18\x03 \x01(\tR\tnetworkOf\x12\x1d\n" +
+	"\n" +
+	"no_network\x18\x04 \x01(\bR\tnoNetwork\x12>\n" +
+	"\x06mounts\x18\x05 \x03(\v2&.forkyard.sandbox.ContainerState.MountR\x06mounts\x1aP\n" +
+	"\x05Mount\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\"9\n" +
 	"\tKnownName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\"\xf6\x01\n" +
@@ -546,32 +708,36 @@ func file_internal_sandbox_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_state_proto_rawDescData
 }
 
-var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_sandbox_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_sandbox_state_proto_goTypes = []any{
 	(*State)(nil),                // 0: forkyard.sandbox.State
-	(*KnownName)(nil),            // 1: forkyard.sandbox.KnownName
-	(*Agenda)(nil),               // 2: forkyard.sandbox.Agenda
-	(*DiskRoom)(nil),             // 3: forkyard.sandbox.DiskRoom
-	(*DiskGrowth)(nil),           // 4: forkyard.sandbox.DiskGrowth
-	nil,                          // 5: forkyard.sandbox.State.GraftsLeftImageEntry
-	nil,                          // 6: forkyard.sandbox.Agenda.WallDeadlinesEntry
-	(*command.CommandTable)(nil), // 7: forkyard.sandbox.CommandTable
-	(*service.OpenRequest)(nil),  // 8: forkyard.sandbox.OpenRequest
+	(*ContainerState)(nil),       // 1: forkyard.sandbox.ContainerState
+	(*KnownName)(nil),            // 2: forkyard.sandbox.KnownName
+	(*Agenda)(nil),               // 3: forkyard.sandbox.Agenda
+	(*DiskRoom)(nil),             // 4: forkyard.sandbox.DiskRoom
+	(*DiskGrowth)(nil),           // 5: forkyard.sandbox.DiskGrowth
+	nil,                          // 6: forkyard.sandbox.State.GraftsLeftImageEntry
+	(*ContainerState_Mount)(nil), // 7: forkyard.sandbox.ContainerState.Mount
+	nil,                          // 8: forkyard.sandbox.Agenda.WallDeadlinesEntry
+	(*command.CommandTable)(nil), // 9: forkyard.sandbox.CommandTable
+	(*service.OpenRequest)(nil),  // 10: forkyard.sandbox.OpenRequest
 }
 var file_internal_sandbox_state_proto_depIdxs = []int32{
-	7, // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
-	4, // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
-	2, // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
-	3, // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
-	8, // 4: forkyard.sandbox.State.requests:type_name -> forkyard.sandbox.OpenRequest
-	5, // 5: forkyard.sandbox.State.grafts_left_image:type_name -> forkyard.sandbox.State.GraftsLeftImageEntry
-	1, // 6: forkyard.sandbox.State.known_names:type_name -> forkyard.sandbox.KnownName
-	6, // 7: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9,  // 0: forkyard.sandbox.State.commands:type_name -> forkyard.sandbox.CommandTable
+	5,  // 1: forkyard.sandbox.State.disk:type_name -> forkyard.sandbox.DiskGrowth
+	3,  // 2: forkyard.sandbox.State.agenda:type_name -> forkyard.sandbox.Agenda
+	4,  // 3: forkyard.sandbox.State.room:type_name -> forkyard.sandbox.DiskRoom
+	10, // 4: forkyard.sandbox.State.requests:type_name -> forkyard.sandbox.OpenRequest
+	6,  // 5: forkyard.sandbox.State.grafts_left_image:type_name -> forkyard.sandbox.State.GraftsLeftImageEntry
+	2,  // 6: forkyard.sandbox.State.known_names:type_name -> forkyard.sandbox.KnownName
+	1,  // 7: forkyard.sandbox.State.containers:type_name -> forkyard.sandbox.ContainerState
+	7,  // 8: forkyard.sandbox.ContainerState.mounts:type_name -> forkyard.sandbox.ContainerState.Mount
+	8,  // 9: forkyard.sandbox.Agenda.wall_deadlines:type_name -> forkyard.sandbox.Agenda.WallDeadlinesEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_state_proto_init() }
@@ -585,7 +751,7 @@ func file_internal_sandbox_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_state_proto_rawDesc), len(file_internal_sandbox_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

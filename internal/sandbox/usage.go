@@ -56,15 +56,20 @@ type gauge struct {
 	cpuMicros uint64
 }
 
-// gauges has those of all runs, by id.
+// gauges has a containerGauge for each container of every run. Their ids count up from the gauge's.
 var gauges sync.Map
+
+type containerGauge struct {
+	*gauge
+	container int
+}
 
 func newGauge(s *Sandbox) *gauge {
 	return &gauge{sandbox: s, id: cmp.Or(rand.Uint64(), 1), total: s.limits.MemoryMb << 20}
 }
 
 // liveFiles returns what a jail is to mount from the file system of package procstat.
-func (l *launcher) liveFiles(g *gauge) map[string]string {
+func (l *launcher) liveFiles(g *gauge, container int) map[string]string {
 	s := l.sandbox
 	dir := s.rt.cfg.Files.StatDir()
 	files := map[string]string{"proc/stat": filepath.Join(dir, procstat.MachineName(int(s.limits.Cpus)))}
@@ -73,7 +78,7 @@ func (l *launcher) liveFiles(g *gauge) map[string]string {
 		kinds["proc/1/environ"], kinds[jail.CgroupDir] = procstat.Environ, procstat.CgroupDir
 	}
 	for path, kind := range kinds {
-		files[path] = filepath.Join(dir, procstat.Usage{Run: g.id, Kind: kind}.Name())
+		files[path] = filepath.Join(dir, procstat.Usage{Run: g.id + uint64(container), Kind: kind}.Name())
 	}
 	return files
 }
@@ -81,7 +86,18 @@ func (l *launcher) liveFiles(g *gauge) map[string]string {
 // watch has g answer for r, until r is closed.
 func (g *gauge) watch(r *run) {
 	g.run, g.loadsAt = r, time.Now()
-	gauges.Store(g.id, g)
+	for i := range r.jail.Containers() {
+		gauges.Store(g.id+uint64(i), containerGauge{g, i})
+	}
+}
+
+func (g *gauge) close() {
+	if g.run == nil {
+		return
+	}
+	for i := range g.run.jail.Containers() {
+		gauges.Delete(g.id + uint64(i))
+	}
 }
 
 func usageText(file procstat.Usage) []byte {
@@ -89,13 +105,13 @@ func usageText(file procstat.Usage) []byte {
 	if !found {
 		return nil
 	}
-	switch g := watched.(*gauge); file.Kind {
+	switch g := watched.(containerGauge); file.Kind {
 	case procstat.Environ:
 		return g.environ(file.Reader)
 	case procstat.AbsentPages:
 		return fmt.Append(nil, g.run.processes.AbsentPages(file.PID))
 	default:
-		return []byte(usageTexts[file.Kind](g))
+		return []byte(usageTexts[file.Kind](g.gauge))
 	}
 }
 

@@ -55,8 +55,20 @@ func (d *Disk) PrepareFill(file int) error {
 	return unix.UtimesNano(fdPath(file), []unix.Timespec{st.Atim, st.Mtim})
 }
 
+// A Part is a disk for files that were opened through a mount of only a part of it, as a container has.
+type Part struct {
+	*Disk
+	// PathOf returns where on the disk a file is, given the path that it shows.
+	PathOf func(shown string) string
+}
+
+func (d *Disk) whole() Part { return Part{d, func(shown string) string { return shown }} }
+
 // IsPrepared reports whether Fill would find an upper file for one on the overlay.
-func (d *Disk) IsPrepared(file int) bool {
+func (d *Disk) IsPrepared(file int) bool { return d.whole().IsPrepared(file) }
+
+// IsPrepared is as the disk's.
+func (d Part) IsPrepared(file int) bool {
 	fd, _, err := d.openPrepared(file)
 	if err == nil {
 		closeFD(fd)
@@ -64,12 +76,12 @@ func (d *Disk) IsPrepared(file int) bool {
 	return err == nil
 }
 
-func (d *Disk) openPrepared(file int) (int, unix.Stat_t, error) {
+func (d Part) openPrepared(file int) (int, unix.Stat_t, error) {
 	path, err := os.Readlink(fdPath(file))
 	if err != nil {
 		return -1, unix.Stat_t{}, err
 	}
-	fd, upper, metacopy, err := d.openUpper(path)
+	fd, upper, metacopy, err := d.openUpper(d.PathOf(path))
 	if err != nil {
 		return -1, upper, ErrNotPrepared
 	}
@@ -86,6 +98,11 @@ func (d *Disk) openPrepared(file int) (int, unix.Stat_t, error) {
 // Fill writes the data of a prepared file to its upper file. A thread must be waiting in the middle of copying it
 // up until Fill returns, which keeps all other writers out. After an error that thread must copy the data itself.
 func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
+	return d.whole().Fill(ctx, file, data)
+}
+
+// Fill is as the disk's.
+func (d Part) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 	found, st, err := d.openPrepared(file)
 	if err != nil {
 		return err
@@ -98,7 +115,7 @@ func (d *Disk) Fill(ctx context.Context, file int, data snapshot.Blob) error {
 	defer upper.Close()
 	path, _ := os.Readlink(fdPath(file)) // it is only a hint
 	original := func() (int, error) { return d.openOriginal(int(upper.Fd()), data.Size()) }
-	if err = d.cloneOrCopy(ctx, path, upper, data, original); err != nil {
+	if err = d.cloneOrCopy(ctx, d.PathOf(path), upper, data, original); err != nil {
 		_ = punch(upper, st.Size) // that only gives the room back
 	}
 	return errors.Join(err, unix.UtimesNano(fdPath(found), []unix.Timespec{st.Atim, st.Mtim}))

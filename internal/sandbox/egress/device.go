@@ -3,6 +3,7 @@ package egress
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"runtime"
@@ -26,16 +27,9 @@ const (
 var (
 	// Address is the jail's own, on every host.
 	Address = netip.MustParseAddr("172.17.0.2")
-	// Broadcast is that of its subnet.
-	Broadcast = netip.MustParseAddr("172.17.255.255")
-	// Gateway is where the default route points. Nothing answers there.
-	Gateway = netip.MustParseAddr("172.17.0.1")
 	// HardwareAddress is that of the device.
-	HardwareAddress = net.HardwareAddr{0x02, 0x42, 0xac, 0x11, 0x00, 0x02}
+	HardwareAddress = hardwareAddressOf(Address)
 )
-
-// IsLocal reports whether addr belongs to the jail itself.
-func IsLocal(addr netip.Addr) bool { return addr.IsLoopback() || addr == Address }
 
 // deviceKinds are the drivers that drop every packet and need no peer, the more common first.
 var deviceKinds = []string{"dummy", "ifb"}
@@ -47,7 +41,6 @@ var DeviceRequests = sync.OnceValues(func() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	const create = unix.NLM_F_CREATE | unix.NLM_F_EXCL
 
 	device := nl.NewIfInfomsg(unix.AF_UNSPEC)
 	device.Index = deviceIndex
@@ -63,21 +56,50 @@ var DeviceRequests = sync.OnceValues(func() ([]byte, error) {
 	link.AddData(nl.NewRtAttr(unix.IFLA_TXQLEN, nl.Uint32Attr(0)))
 	link.AddData(info)
 
+	return slices.Concat(link.Serialize(), addressRequests(Address)), nil
+})
+
+const create = unix.NLM_F_CREATE | unix.NLM_F_EXCL
+
+// subnetOf takes a jail's or a container's address.
+func subnetOf(own netip.Addr) netip.Prefix {
+	if own == Address {
+		return netip.PrefixFrom(own, subnetBits).Masked()
+	}
+	return netip.PrefixFrom(own, containerSubnetBits).Masked()
+}
+
+// gatewayOf returns where its default route points. Nothing answers there.
+func gatewayOf(own netip.Addr) netip.Addr { return subnetOf(own).Addr().Next() }
+
+// BroadcastOf returns the last address of the subnet of a jail or a container.
+func BroadcastOf(own netip.Addr) netip.Addr {
+	last := be.Uint32(own.AsSlice()) | math.MaxUint32>>subnetOf(own).Bits()
+	return netip.AddrFrom4([4]byte(be.AppendUint32(nil, last)))
+}
+
+// hardwareAddressOf is as Docker's.
+func hardwareAddressOf(own netip.Addr) net.HardwareAddr {
+	return append([]byte{0x02, 0x42}, own.AsSlice()...)
+}
+
+// addressRequests give eth0 its address and the default route.
+func addressRequests(own netip.Addr) []byte {
 	subnet := nl.NewIfAddrmsg(unix.AF_INET)
 	subnet.Index = deviceIndex
-	subnet.Prefixlen = subnetBits
+	subnet.Prefixlen = uint8(subnetOf(own).Bits())
 	address := nl.NewNetlinkRequest(unix.RTM_NEWADDR, create)
 	address.AddData(subnet)
-	address.AddData(nl.NewRtAttr(unix.IFA_LOCAL, Address.AsSlice()))
-	address.AddData(nl.NewRtAttr(unix.IFA_BROADCAST, []byte{172, 17, 255, 255}))
+	address.AddData(nl.NewRtAttr(unix.IFA_LOCAL, own.AsSlice()))
+	address.AddData(nl.NewRtAttr(unix.IFA_BROADCAST, BroadcastOf(own).AsSlice()))
 
 	route := nl.NewNetlinkRequest(unix.RTM_NEWROUTE, create)
 	route.AddData(nl.NewRtMsg())
 	route.Data[0].(*nl.RtMsg).Family = unix.AF_INET
-	route.AddData(nl.NewRtAttr(unix.RTA_GATEWAY, Gateway.AsSlice()))
+	route.AddData(nl.NewRtAttr(unix.RTA_GATEWAY, gatewayOf(own).AsSlice()))
 
-	return slices.Concat(link.Serialize(), address.Serialize(), route.Serialize()), nil
-})
+	return slices.Concat(address.Serialize(), route.Serialize())
+}
 
 // findDeviceKind tries each driver in a namespace of its own.
 func findDeviceKind() (kind string, err error) {

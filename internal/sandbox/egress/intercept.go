@@ -30,10 +30,10 @@ var (
 
 // relayRoutes turn packets for the outside back into the jail's own stack. Each covers half of all
 // addresses, so together they overrule the default route, which programs still see.
-func relayRoutes() (routes []*netlink.Route) {
+func relayRoutes(own netip.Addr) (routes []*netlink.Route) {
 	for _, first := range []net.IP{{0, 0, 0, 0}, {128, 0, 0, 0}} {
 		routes = append(routes, &netlink.Route{
-			LinkIndex: loopbackIndex, Src: Address.AsSlice(), Scope: netlink.SCOPE_LINK,
+			LinkIndex: loopbackIndex, Src: own.AsSlice(), Scope: netlink.SCOPE_LINK,
 			Dst: &net.IPNet{IP: first, Mask: net.CIDRMask(1, 32)},
 		})
 	}
@@ -46,15 +46,15 @@ func relayRoutes() (routes []*netlink.Route) {
 //	steer:  TCP marked as refused  -> reset
 //	        other TCP              -> the relay's listener
 //	        ICMP                   -> drop, or the jail itself would answer a ping of any address
-func intercept() error {
-	err := addRules(&expr.Queue{})
+func intercept(own netip.Addr) error {
+	err := addRules(own, &expr.Queue{})
 	if errors.Is(err, unix.ENOENT) { // some kernels have only iptables' way to queue
-		err = addRules(&expr.Target{Name: "NFQUEUE", Info: &xt.Unknown{0, 0}})
+		err = addRules(own, &expr.Target{Name: "NFQUEUE", Info: &xt.Unknown{0, 0}})
 	}
 	if err != nil {
 		return fmt.Errorf("add nftables rules: %w", err)
 	}
-	for _, route := range relayRoutes() {
+	for _, route := range relayRoutes(own) {
 		if err := netlink.RouteReplace(route); err != nil {
 			return fmt.Errorf("add route: %w", err)
 		}
@@ -62,12 +62,12 @@ func intercept() error {
 	return nil
 }
 
-func addRules(queue expr.Any) error {
+func addRules(own netip.Addr, queue expr.Any) error {
 	outbound := []expr.Any{
 		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 1, DestRegister: 1},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{127}},
 		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4, DestRegister: 1},
-		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: Address.AsSlice()},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: own.AsSlice()},
 	}
 	forProtocol := func(protocol byte, rule ...expr.Any) []expr.Any {
 		return append([]expr.Any{
@@ -127,8 +127,8 @@ func steerPort(conn *nftables.Conn, table *nftables.Table, port uint16, listener
 	}})
 }
 
-func stopIntercepting() (err error) {
-	for _, route := range relayRoutes() {
+func stopIntercepting(own netip.Addr) (err error) {
+	for _, route := range relayRoutes(own) {
 		err = errors.Join(err, netlink.RouteDel(route))
 	}
 	conn := &nftables.Conn{}

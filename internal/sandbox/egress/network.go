@@ -89,9 +89,15 @@ type Config struct {
 
 // A Network is one jail's connections with the outside. It begins with egress closed.
 type Network struct {
-	config      Config
-	life        context.Context
-	relay       *relay // nil without egress
+	config  Config
+	life    context.Context
+	address netip.Addr // the jail's own
+	relay   *relay     // nil without egress
+	*shared
+}
+
+// shared is what the Networks of one sandbox have in common.
+type shared struct {
 	connections atomic.Int32
 	dooms       atomic.Int32
 	// joined counts the connections that the relay is carrying, and inbound those that Dial has made.
@@ -102,7 +108,7 @@ type Network struct {
 
 // NewNetwork returns a Network whose connections are all reset when life ends.
 func NewNetwork(life context.Context, config Config) *Network {
-	return &Network{config: config, life: life}
+	return &Network{config: config, life: life, address: Address, shared: new(shared)}
 }
 
 // Connections counts the jail's connections with the outside, DNS queries included.

@@ -43,7 +43,7 @@ func (n *Network) SetPolicy(e Policy) (err error) {
 	case e.isClosed():
 		n.relay = nil
 		r.close()
-		err = n.config.Enter(stopIntercepting)
+		err = n.config.Enter(func() error { return stopIntercepting(n.address) })
 	default:
 		r.policy.Store(&e)
 		r.mu.Lock()
@@ -107,7 +107,7 @@ func startRelay(n *Network, e *Policy) (*relay, error) {
 		if err := errors.Join(keep(connections, errs[0]), keep(dnsUDP, errs[1]), keep(r.queue, errs[2])); err != nil {
 			return err
 		}
-		return intercept()
+		return intercept(n.address)
 	})
 	r.close = sync.OnceFunc(func() {
 		cancel()

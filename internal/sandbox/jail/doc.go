@@ -5,6 +5,8 @@
 // system calls sent over a socket (init_amd64.s). Each Jail is a fork of it in
 // new namespaces, where it serves as init.
 //
+// A sandbox of several containers has a Jail for each, and one more that holds them (containers.go).
+//
 // Invariants:
 //   - Init is single-threaded and holds every capability of its own user
 //     namespace. Nothing inside can trace it or read it.

@@ -315,7 +315,7 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 
 // build makes a jail that lacks only its disk, limits and clocks.
 func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) {
-	j := &Jail{factory: f, ids: f.ids}
+	j := &Jail{factory: f, ids: f.ids, freezer: new(freezer)}
 	j.life, j.end = context.WithCancel(context.Background())
 	j.network = egress.NewNetwork(j.life, egress.Config{Enter: j.inNetwork, Fenced: f.isFenced, Host: &f.connections})
 	if owner != nil {
@@ -332,19 +332,28 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 	if j.group, err = f.spares.Child(f.group, strconv.FormatUint(f.serial.Add(1), 10)); err != nil {
 		return nil, err
 	}
-	if err := f.forkInit(ctx, j); err != nil {
+	if err := f.makeInit(ctx, j); err != nil {
 		return nil, err
+	}
+	f.noteCost(j.group.CPUMicros())
+	return j, nil
+}
+
+// makeInit gives a jail that has its ids and its group an init, and the namespaces and mounts that do not depend on its disk.
+func (f *Factory) makeInit(ctx context.Context, j *Jail) error {
+	if err := f.forkInit(ctx, j); err != nil {
+		return err
 	}
 	ids := idMapText(j.firstID)
 	if err := errors.Join(writeFile(j.proc("uid_map"), ids), writeFile(j.proc("gid_map"), ids),
 		writeFile(j.proc("oom_score_adj"), victimScore())); err != nil {
-		return nil, err
+		return err
 	}
 
 	t := f.newTable()
 	defer func() { closeAll(t.files...) }()
 	if err := t.joinV1(j.group); err != nil {
-		return nil, err
+		return err
 	}
 	t.call("become root", unix.SYS_SETRESGID, 0, 0, 0)
 	t.call("become root", unix.SYS_SETRESUID, 0, 0, 0)
@@ -352,36 +361,35 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 	t.call("setsid", unix.SYS_SETSID)
 	t.setSlice(shortSlice)
 	// These are made here, not by the zygote, so that jails are built in parallel and pay for their own.
-	t.privileged("make namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNS|unix.CLONE_NEWNET|unix.CLONE_NEWIPC|
-		unix.CLONE_NEWUTS|unix.CLONE_NEWCGROUP|unix.CLONE_NEWTIME)
-	t.privileged("set host name", unix.SYS_SETHOSTNAME, Hostname, len(Hostname))
+	namespaces := unix.CLONE_NEWNS | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP | unix.CLONE_NEWTIME
+	if j.networkOwner() == j {
+		namespaces |= unix.CLONE_NEWNET
+	}
+	t.privileged("make namespaces", unix.SYS_UNSHARE, namespaces)
+	hostname := cmp.Or(j.container.Hostname, Hostname)
+	t.privileged("set host name", unix.SYS_SETHOSTNAME, hostname, len(hostname))
 	t.beginProc()
 	begun, err := j.control.fetch(ctx, t, 1)
 	if err != nil {
-		return nil, fmt.Errorf("prepare a jail: %w", err)
+		return fmt.Errorf("prepare a jail: %w", err)
 	}
 	defer closeAll(begun...)
 	proc, err := finishProc(begun[0])
 	if err != nil {
-		return nil, err
+		return err
 	}
 	closeAll(t.files...)
 	t = f.newTable()
 	t.attachProc(t.pass(proc))
 	nodes, err := newDevices()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	t.attachDevices(t.pass(nodes))
-	if err := t.makeNetwork(); err != nil {
-		return nil, err
+	if err := j.connect(t); err != nil {
+		return err
 	}
 	t.stageMounts()
-	defer func() {
-		if err == nil {
-			f.noteCost(j.group.CPUMicros())
-		}
-	}()
 	// Init keeps its own. The bounding set is what root gets from execve.
 	for c := range unix.CAP_LAST_CAP + 4 {
 		if !slices.Contains(capabilities, c) {
@@ -389,9 +397,9 @@ func (f *Factory) build(ctx context.Context, owner *Owner) (_ *Jail, err error) 
 		}
 	}
 	if _, err := j.control.run(ctx, t, nil); err != nil {
-		return nil, fmt.Errorf("prepare a jail: %w", err)
+		return fmt.Errorf("prepare a jail: %w", err)
 	}
-	return j, nil
+	return nil
 }
 
 // Cost returns the microseconds of CPU that an init has lately taken to build its jail. That is
@@ -421,6 +429,12 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 	if dir >= 0 {
 		flags, group = flags|unix.CLONE_INTO_CGROUP, t.pass(dir)
 	}
+	if owner := j.networkOwner(); owner != j { // init could not enter it later, from a user namespace of its own
+		if err := t.enterNetwork(owner.proc("ns/net")); err != nil {
+			return err
+		}
+		defer func() { go f.bringZygoteHome() }()
+	}
 	// The namespace's owner is charged for inotify instances, pending signals
 	// and the like. If that were root, all jails would share one allowance.
 	t.call("take the jail's uid", unix.SYS_SETRESUID, -1, j.firstID, -1)
@@ -439,6 +453,25 @@ func (f *Factory) forkInit(ctx context.Context, j *Jail) (err error) {
 	}
 	j.pid = r.pid
 	return j.openPIDFD()
+}
+
+// enterNetwork takes a namespace's link in /proc.
+func (t *table) enterNetwork(link string) error {
+	namespace, err := unix.Open(link, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open a network namespace: %w", err)
+	}
+	t.privileged("enter a network", unix.SYS_SETNS, t.pass(namespace), unix.CLONE_NEWNET)
+	return nil
+}
+
+// bringZygoteHome keeps the zygote from holding on to a jail's network. Until then it does no harm, as every init leaves the zygote's.
+func (f *Factory) bringZygoteHome() {
+	t := f.newTable()
+	defer func() { closeAll(t.files...) }()
+	if zygote, _, err := f.liveZygote(context.Background()); err == nil && t.enterNetwork("/proc/thread-self/ns/net") == nil {
+		_, _ = zygote.run(context.Background(), t, nil) // one that has died holds nothing
+	}
 }
 
 // joinV1 has init move itself into group. Moving another process takes a lock

@@ -35,7 +35,7 @@ type freezer struct {
 // Freeze freezes the jail's processes, or lets them go. Calls on the jail still work.
 // It never waits for a thaw, which takes a while: there may be other jails to freeze.
 func (j *Jail) Freeze(on bool) {
-	s := &j.freezer
+	s := j.freezer
 	changed := s.wanted.Swap(on) != on
 	if on && s.mu.TryLock() {
 		defer s.mu.Unlock()
@@ -77,7 +77,7 @@ const longestPutOff = time.Second
 // PutOffFreeze is KeepThawed for a caller that a thaw may be waiting for: it never waits or thaws, but fails.
 // It also fails once a freeze is due, and lapses after longestPutOff, so that a program cannot keep one away.
 func (j *Jail) PutOffFreeze() (done func(), ok bool) {
-	s := &j.freezer
+	s := j.freezer
 	if !s.mu.TryLock() {
 		return nil, false
 	}
@@ -103,7 +103,7 @@ func (j *Jail) Frozen() bool { return j.group.Frozen() }
 func (j *Jail) FrozenAt() time.Time { return *j.freezer.frozenAt.Load() }
 
 func (j *Jail) changeFreezer(change func(*freezer)) {
-	s := &j.freezer
+	s := j.freezer
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change(s)
@@ -112,7 +112,7 @@ func (j *Jail) changeFreezer(change func(*freezer)) {
 
 // After a failure the next change tries again.
 func (j *Jail) applyFreezerLocked() {
-	s := &j.freezer
+	s := j.freezer
 	j.applyPriorityLocked()
 	defer j.applyPriorityLocked()
 	thaw := func() { s.frozen = j.group.Thaw() != nil }

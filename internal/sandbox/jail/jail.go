@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,9 @@ type Options struct {
 	// OnExit hears of every child that init reaps, orphans included, in order.
 	// It must not wait for any call on the jail.
 	OnExit OnExit
+
+	// Containers, if there are any, each get a jail, whose Live and OnExit take the place of these. Nothing runs in the one that holds them.
+	Containers []Container
 }
 
 // A Jail is a set of namespaces and a cgroup, with an init to keep them.
@@ -84,12 +88,18 @@ type Jail struct {
 	pid            int
 	pidfd          *os.File
 	programsKilled atomic.Bool
-	freezer        freezer
+	freezer        *freezer
 	machines       *machines
 	shown          Machine // zero until its files are held
 	network        *egress.Network
 	// locksCores is as its zygote's, or false.
 	locksCores bool
+
+	// members are the jails that it holds. Those have the other fields.
+	members   []*Jail
+	holder    *Jail
+	container Container
+	view      view
 
 	life   context.Context // ends when the jail is killed
 	end    context.CancelFunc
@@ -119,22 +129,29 @@ func (f *Factory) IsStarting(firstID int) bool {
 }
 
 func (j *Jail) furnish(ctx context.Context, opts Options) error {
-	j.control.mu.Lock()
-	j.control.onExit = opts.OnExit
-	j.control.mu.Unlock()
-
-	errs := []error{
-		j.group.SetMemory(cmp.Or(opts.MemoryBytes, 1<<60)),
-		writeFile(j.proc("timens_offsets"), "monotonic "+offset(opts.Offsets.Monotonic)+"boottime "+offset(opts.Offsets.Boottime)),
-	}
+	errs := []error{j.group.SetMemory(cmp.Or(opts.MemoryBytes, 1<<60))}
 	if opts.Processes != 0 {
-		errs = append(errs, j.group.SetProcesses(opts.Processes+1)) // and init
+		errs = append(errs, j.group.SetProcesses(opts.Processes+1+uint64(len(opts.Containers)))) // and the inits
 	}
 	if opts.CPUWeight != 0 && opts.CPUWeight != 100 {
 		errs = append(errs, j.group.SetCPUWeight(opts.CPUWeight))
 		j.changeFreezer(func(s *freezer) { s.weight = opts.CPUWeight })
 	}
 	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	if len(opts.Containers) > 0 {
+		return j.hold(ctx, opts)
+	}
+	return j.moveIn(ctx, opts)
+}
+
+// moveIn gives a jail in which programs are to run its clocks and its files.
+func (j *Jail) moveIn(ctx context.Context, opts Options) error {
+	j.control.mu.Lock()
+	j.control.onExit = opts.OnExit
+	j.control.mu.Unlock()
+	if err := writeFile(j.proc("timens_offsets"), "monotonic "+offset(opts.Offsets.Monotonic)+"boottime "+offset(opts.Offsets.Boottime)); err != nil {
 		return err
 	}
 	if err := j.MapMount(opts.Root, opts.Owner != nil); err != nil {
@@ -217,20 +234,25 @@ func (j *Jail) SpokeSince(since time.Time) bool { return j.control.spokeSince(si
 // FirstID returns the host's uid and gid for the jail's root.
 func (j *Jail) FirstID() int { return j.firstID }
 
-// Cgroup returns the group that holds the jail and nothing else.
+// Cgroup returns the group that holds the jail, with any other containers of its sandbox, and nothing else.
 func (j *Jail) Cgroup() *cgroup.Group { return j.group }
 
-// Gone is closed once init has exited or the jail is killed.
+// Gone is closed once init has exited or the jail is killed. A holder's init exits when any container's does.
 func (j *Jail) Gone() <-chan struct{} { return j.control.gone }
 
 // Sync returns once OnExit has heard of every child that was dead before the call.
 func (j *Jail) Sync(ctx context.Context) error {
-	_, err := j.run(ctx, j.factory.newTable(), nil)
-	return err
+	for _, c := range j.Containers() {
+		if _, err := c.run(ctx, j.factory.newTable(), nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Kill kills every process of the jail. When it returns, none will run another
 // instruction, though they may not yet be gone. OnExit hears of none of them.
+// Containers are killed and closed only through their holder.
 func (j *Jail) Kill() { j.killed.Do(j.kill) }
 
 // NoteProgramsKilled says that every process but init has been killed while it was stopped. Kill then needs no freezer,
@@ -241,20 +263,25 @@ func (j *Jail) kill() {
 	if j.control == nil {
 		return
 	}
-	j.control.mu.Lock()
-	j.control.onExit = nil
-	j.control.mu.Unlock()
+	inits := j.withInits()
+	for _, c := range inits {
+		c.control.mu.Lock()
+		c.control.onExit = nil
+		c.control.mu.Unlock()
+	}
 	j.changeFreezer(func(s *freezer) { s.wrap, s.keptThawed, s.spared = nil, s.keptThawed+1, s.spared+1 }) // for good
 	if j.network != nil {
 		j.network.Doom()
 	}
 	// Init's exit would kill the rest too, but only once init is scheduled.
-	if !j.programsKilled.Load() || !j.killInit() {
+	if !j.programsKilled.Load() || slices.ContainsFunc(inits, func(c *Jail) bool { return !c.killInit() }) {
 		if _, err := j.group.SignalKill(); err != nil {
 			slog.Error("cannot kill a jail's group", "init", j.pid, "err", err)
 		}
 	}
-	j.control.close()
+	for _, c := range inits {
+		c.control.close()
+	}
 	j.end()
 }
 
@@ -276,8 +303,10 @@ func (j *Jail) Close() {
 			return
 		}
 		j.ids.release(j.firstID)
-		if j.shown != (Machine{}) {
-			j.machines.release(j.shown)
+		for _, c := range j.Containers() {
+			if c.shown != (Machine{}) {
+				c.machines.release(c.shown)
+			}
 		}
 	})
 }
@@ -286,12 +315,19 @@ func (j *Jail) free() error {
 	if j.group == nil {
 		return nil
 	}
-	if j.pidfd != nil {
-		defer j.pidfd.Close()
-		// Init is the last of its namespace to exit.
-		if err := j.awaitInit(); err != nil {
-			return err
+	for _, c := range j.members {
+		c.view.close()
+	}
+	var err error
+	for _, c := range j.withInits() {
+		if c.pidfd != nil {
+			// Init is the last of its namespace to exit.
+			err = errors.Join(err, c.awaitInit())
+			_ = c.pidfd.Close() // never written
 		}
+	}
+	if err != nil {
+		return err
 	}
 	return j.factory.spares.Release(j.group)
 }

@@ -233,8 +233,8 @@ func (t *table) enterDisk(disk int) {
 		mkdir("/dev/"+name, int(mode))
 	}
 	// As mounts, these cannot be renamed.
-	t.mount("root/dev", "root/dev", "", unix.MS_BIND, "")
-	t.mount("root/dev/shm", "root/dev/shm", "", unix.MS_BIND, "")
+	t.mount("root/dev", "root/dev", "", unix.MS_BIND|unix.MS_REC, "") // with any volumes
+	t.mount("root/dev/shm", "root/dev/shm", "", unix.MS_BIND|unix.MS_REC, "")
 	staged := []string{"proc", "sys", "dev/pts", memoryDir}
 	for name := range devices.Numbers {
 		t.call("make /dev/"+name, unix.SYS_MKNOD, "root/dev/"+name, unix.S_IFREG).tolerate(unix.EEXIST)

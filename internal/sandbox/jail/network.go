@@ -26,11 +26,8 @@ var networkFiles = map[string]string{
 }
 
 // makeNetwork sets a new network namespace up as Docker does. It needs a writable proc, and descriptor 0 to be free.
-func (t *table) makeNetwork() error {
-	requests, err := egress.DeviceRequests()
-	if err != nil {
-		return err
-	}
+// The requests set eth0 up. Without any, it has only loopback.
+func (t *table) makeNetwork(requests []byte) {
 	t.writeFile("proc/sys/net/ipv4/ip_unprivileged_port_start", "0")
 	t.writeFile("proc/sys/net/ipv4/ping_group_range", fmt.Sprint(0, math.MaxInt32))
 	if hasIPv6() {
@@ -39,20 +36,43 @@ func (t *table) makeNetwork() error {
 	}
 	t.call("open routing socket", unix.SYS_SOCKET, unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE)
 	t.call("raise loopback", unix.SYS_IOCTL, 0, unix.SIOCSIFFLAGS, t.words(int('l'|'o'<<8), 0, unix.IFF_UP, 0, 0))
+	if requests == nil {
+		t.call("close routing socket", unix.SYS_CLOSE, 0)
+		return
+	}
 	t.call("make eth0", unix.SYS_WRITE, 0, requests, len(requests))
 	t.call("close routing socket", unix.SYS_CLOSE, 0)
 
-	// A table cannot read netlink's replies. Connecting a datagram socket sends nothing, and succeeds only if all three requests have.
+	// A table cannot read netlink's replies. Connecting a datagram socket sends nothing, and succeeds only if the device has its address and route.
 	outside := []byte{unix.AF_INET, 0, 0, 9, 192, 0, 2, 1, 15: 0}
 	t.call("open socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM, 0)
 	t.call("find the default route", unix.SYS_CONNECT, 0, outside, len(outside))
 	t.call("close socket", unix.SYS_CLOSE, 0)
+}
+
+// connect appends the calls that set the jail's network up, unless it shares another's.
+func (j *Jail) connect(t *table) error {
+	switch {
+	case j.holder == nil:
+		requests, err := egress.DeviceRequests()
+		t.makeNetwork(requests)
+		return err
+	case j.networkOwner() != j:
+	case !j.container.Address.IsValid():
+		t.makeNetwork(nil)
+	default:
+		if hasIPv6() {
+			t.writeFile("proc/sys/net/ipv6/conf/"+egress.DeviceName+"/disable_ipv6", "1")
+		}
+		t.makeNetwork(egress.ContainerRequests(j.container.Address, j.holder.addresses()))
+		return j.holder.network.AddContainer(j.pid, j.container.Address)
+	}
 	return nil
 }
 
 var hasIPv6 = sync.OnceValue(func() bool { return exists("/proc/sys/net/ipv6") == nil })
 
-// Network returns the jail's connections with the outside.
+// Network returns the jail's connections with the outside. That of a holder counts its containers', and has none of its own.
 func (j *Jail) Network() *egress.Network { return j.network }
 
 // inNetwork runs f on a thread that is in the jail's network namespace. The

@@ -98,7 +98,7 @@ func (j *Jail) MapMount(root int, mapped bool) error {
 		defer closeAll(users)
 		attr.Attr_set, attr.Userns_fd = attr.Attr_set|unix.MOUNT_ATTR_IDMAP, uint64(users)
 	}
-	err := unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &attr)
+	err := unix.MountSetattr(root, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attr)
 	if !mapped && errors.Is(err, unix.EINVAL) {
 		return ErrCannotMap
 	}

@@ -70,7 +70,7 @@ func (j *Jail) weightFactor() uint64 {
 
 // After a failure the next change tries again.
 func (j *Jail) applyPriorityLocked() {
-	s := &j.freezer
+	s := j.freezer
 	priority := j.Priority()
 	if s.spared > 0 || s.frozen { // restarting calls at a thaw needs its threads to run at once
 		priority = Normal

@@ -305,7 +305,7 @@ func (c *capture) saveContents(space, parent *addressSpace, s survey) error {
 	if previous == nil && parent != nil {
 		previous = parent.content // a child that has not called exec is much like its parent
 	}
-	return c.store.add(space, previous, dirty.union(view.Resident), view)
+	return c.all.store.add(space, previous, dirty.union(view.Resident), view)
 }
 
 // describe says, in the space's content and areas, which pages it has and where from. It returns its deltas.
@@ -344,10 +344,10 @@ func (c *capture) viewPaged(space *addressSpace, s survey) (*pager.View, error) 
 	if s.captured == space.paged { // or else that capture failed, or its pid was another's then
 		baseline = pager.FromLastView
 	}
-	view, err := s.paged.View(c.ctx, baseline, maxDeltas-c.deltaBytes)
+	view, err := s.paged.View(c.ctx, baseline, maxDeltas-c.all.deltaBytes)
 	if err == nil {
-		c.deltaBytes += view.DeltaBytes
-		c.store.views = append(c.store.views, view)
+		c.all.deltaBytes += view.DeltaBytes
+		c.all.store.views = append(c.all.store.views, view)
 	}
 	return view, err
 }

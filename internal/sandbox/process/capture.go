@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -55,42 +56,72 @@ type Pending struct {
 	// Consumed says that Finish has taken something from the processes, so that they must not run again.
 	Consumed bool
 
-	capture *capture
+	capture *captures
 	blobs   []snapshot.Blob
 	draft   *Image
 }
 
-type capture struct {
+// captures are those of all containers.
+type captures struct {
 	*Frozen
+	ctx        context.Context
+	options    CaptureOptions
+	containers []*capture
+	state      *state.State // the first container's, which has the others
+	files      fds.Captures
+	store      *store
+	smaps      allMappings
+	deltaBytes int // in the views so far
+
+	untranslated *UncapturableError
+}
+
+// A capture is that of one container.
+type capture struct {
+	*Frozen     // its own processes
+	all         *captures
 	ctx         context.Context
 	options     CaptureOptions
 	state       *state.State
 	files       *fds.Capture
-	store       *store
 	clocks      offsets
 	init        tracee.Fields // its status
 	initNumbers procNumbers
-	deltaBytes  int          // in the views so far
 	count       *memoryCount // nil unless State.counted_bytes is wanted
 	// descendants are those that each process had at its restore.
 	descendants map[*state.Process][]stubs.Descendant
 
-	untranslated *UncapturableError
+	live   fds.Sandbox
+	saved  map[*frozenProcess]*state.Process
+	steps  []step
+	spaces map[*frozenProcess]*addressSpace
 }
 
 // Capture copies the sandbox's state out. The caller should Thaw or Kill it, and must then Draft or Finish the
 // result before the next capture. ctx must last until then.
 func (f *Frozen) Capture(ctx context.Context, options CaptureOptions) (*Pending, error) {
-	c := &capture{Frozen: f, ctx: ctx, options: options, state: &state.State{Version: stateVersions[f.sandbox.level]}}
-	c.descendants = map[*state.Process][]stubs.Descendant{}
-	c.store = newStore(ctx, f.sandbox, options)
-	pending := &Pending{capture: c}
+	c := &captures{Frozen: f, ctx: ctx, options: options, store: newStore(ctx, f.sandbox, options)}
+	for _, container := range f.sandbox.containers {
+		c.containers = append(c.containers, &capture{
+			Frozen: f.partOf(container), all: c, ctx: ctx, options: options, state: &state.State{Version: stateVersions[f.sandbox.level]},
+			descendants: map[*state.Process][]stubs.Descendant{},
+		})
+	}
+	c.state = c.containers[0].state
+	for _, other := range c.containers[1:] {
+		c.state.Others = append(c.state.Others, other.state)
+	}
+	pending := &Pending{capture: c, NextTimer: Never, WallDeadlines: map[uint32]int64{}}
 	err := f.tracer.Do(func() (err error) {
-		if pending.blobs, err = c.run(); err == nil {
-			pending.NextTimer, pending.BusySessions = c.nextTimer(), c.busySessions()
-			pending.Sessions, pending.WallDeadlines = c.sessions(), c.wallDeadlines()
+		if pending.blobs, err = c.run(); err != nil {
+			return err
 		}
-		return err
+		for _, one := range c.containers {
+			pending.NextTimer = min(pending.NextTimer, one.nextTimer())
+			pending.Sessions, pending.BusySessions = append(pending.Sessions, one.sessions()...), append(pending.BusySessions, one.busySessions()...)
+			maps.Copy(pending.WallDeadlines, one.wallDeadlines())
+		}
+		return nil
 	})
 	if err != nil {
 		c.store.abandon()
@@ -110,13 +141,15 @@ func (p *Pending) Draft() (*Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.state.Needs = withTimerNeeds(c.state.Needs, c.state.Processes)
+	for saved := range statesOf(c.state) {
+		c.state.Needs = withTimerNeeds(c.state.Needs, saved.Processes)
+	}
 	image := &Image{Memory: blobs, Needs: c.state.Needs, Untranslated: c.untranslated, Room: c.files.Room()}
 	if image.State, err = c.encode(); err != nil {
 		return nil, err
 	}
 	image.RestoreBytes = restoreBytes(c.state, blobs)
-	c.store.commit(c.state.Files)
+	c.store.commit(c.containers)
 	p.draft = image
 	return image, nil
 }
@@ -144,19 +177,20 @@ func (p *Pending) Finish() (*Image, error) {
 	return &image, nil
 }
 
-func (c *capture) encode() ([]byte, error) {
+func (c *captures) encode() ([]byte, error) {
 	return proto.MarshalOptions{Deterministic: true}.Marshal(c.state)
 }
 
-func (c *capture) explain(err error) error {
+func (c *captures) explain(err error) error {
 	if refusal := (*fds.Error)(nil); errors.As(err, &refusal) {
 		named := &UncapturableError{PID: refusal.PID, What: refusal.What, Transient: refusal.Transient, UnlessEnded: refusal.UnlessEnded}
-		for _, p := range c.state.Processes {
+		one := c.containers[refusal.Container]
+		for _, p := range one.state.Processes {
 			if int(p.Pid) == refusal.PID {
 				named.Command = string(p.Threads[0].Name)
 			}
 		}
-		return named
+		return one.sandbox.blame(named)
 	}
 	if errors.Is(err, tracee.ErrGone) {
 		return &UncapturableError{What: fmt.Sprintf("a process died meanwhile: %v", err), Transient: true}
@@ -164,95 +198,50 @@ func (c *capture) explain(err error) error {
 	return err
 }
 
-func (c *capture) run() (blobs []snapshot.Blob, err error) {
-	s := c.sandbox
-	if c.clocks, err = s.readOffsets(); err != nil {
-		return nil, err
-	}
-	if c.init, err = tracee.ReadFields(s.init, "status"); err != nil {
-		return nil, err
-	}
-	if c.initNumbers, err = readProcNumbers(s.init); err != nil {
-		return nil, err
-	}
+func (c *captures) run() (blobs []snapshot.Blob, err error) {
 	if err := c.refuseSharing(); err != nil {
 		return nil, err
 	}
 	if err := c.refuseClockReaders(); err != nil {
 		return nil, err
 	}
-	if err := c.installStubs(); err != nil {
+	if err := c.each((*capture).readInit, (*capture).installStubs); err != nil {
 		return nil, err
 	}
-	smaps := c.startSmaps(c.ctx)
-	live := fds.Sandbox{InitPID: s.init, External: c.options.External, Empties: s.empties, Run: c.runIn, Ends: c.options.Ends}
-	live.FailedReads, live.Level = c.options.FailedReads, s.level
-	s.mu.Lock()
-	live.Previous = s.lastFiles
-	s.mu.Unlock()
-	saved := map[*frozenProcess]*state.Process{}
-	for _, p := range c.processes {
-		if saved[p], err = c.saveKin(p, saved[p.parent]); err != nil {
-			return nil, err
-		}
-		c.state.Processes = append(c.state.Processes, saved[p])
-		if p.threads != nil {
-			live.Processes = append(live.Processes, fds.Process{HostPID: p.pid, PID: int(saved[p].Pid)})
-		} else {
-			live.Zombies = append(live.Zombies, saved[p].Pid)
-		}
-	}
-	if c.countReaped(); len(live.Processes) > 0 {
-		var all tie
-		for _, t := range c.threads {
-			all = tie{all.vdso || t.tie.vdso, all.vendor || t.tie.vendor}
-		}
-		c.state.Vdso, c.state.Needs = hostVDSO(), all.needs()
-	}
-	steps, err := planTree(c.state.Processes)
-	if err != nil {
+	c.state.Searched, c.smaps = c.sandbox.searched.save(), c.startSmaps(c.ctx)
+	if err := c.each((*capture).saveTree); err != nil {
 		return nil, err
 	}
-	c.files = fds.NewCapture(c.ctx, live, c.options.Reader, c.options.Sink)
+	var all tie
+	for _, t := range c.threads {
+		all = tie{all.vdso || t.tie.vdso, all.vendor || t.tie.vendor}
+	}
+	var live []fds.Sandbox
+	for _, one := range c.containers {
+		if live = append(live, one.live); len(one.live.Processes) > 0 {
+			one.state.Vdso, c.state.Needs = hostVDSO(), all.needs()
+		}
+	}
+	c.files = fds.NewCaptures(c.ctx, live, c.options.Reader, c.options.Sink)
 	defer func() { err = errors.Join(err, c.files.Close()) }()
+	for i, one := range c.containers {
+		one.files = c.files[i]
+	}
 	if err := c.files.Begin(); err != nil {
 		return nil, err
 	}
 	// Whatever may be refused comes before memory, which costs the most.
-	spaces := map[*frozenProcess]*addressSpace{}
-	for _, p := range c.processes {
-		if p.threads == nil {
-			continue
-		}
-		if spaces[p], err = c.saveProcess(p, smaps, saved[p]); err != nil {
-			return nil, fmt.Errorf("process %d: %w", saved[p].Pid, err)
-		}
-		if saved[p].LeaderExited {
-			if err := addDeadLeader(p, saved[p]); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if err := c.saveBearers(saved, steps); err != nil {
+	if err := c.each((*capture).saveProcesses); err != nil {
 		return nil, err
 	}
-	if c.state.LastPid == 0 {
-		if err := c.askInitForLastPID(); err != nil {
-			return nil, err
-		}
-	}
-	if c.state.Files, blobs, err = c.files.Finish(); err != nil {
+	if blobs, err = c.files.Finish(); err != nil {
 		return nil, err
 	}
-	c.state.FileBlobs = uint32(len(blobs))
-	if c.mayShareMuch(spaces) {
-		c.count = new(memoryCount)
+	for _, one := range c.containers {
+		one.state.Files, one.state.FileBlobs = one.files.State(), uint32(len(blobs))
 	}
-	if err := c.saveMemory(spaces); err != nil {
+	if err := c.each((*capture).saveAndCountMemory); err != nil {
 		return nil, err
-	}
-	if c.count != nil {
-		c.state.CountedBytes = max(less(c.count.total(), s.UnsharedBytes()), 1)
 	}
 	// A process that was killed meanwhile may have been read as empty.
 	for _, t := range c.threads {
@@ -261,6 +250,91 @@ func (c *capture) run() (blobs []snapshot.Blob, err error) {
 		}
 	}
 	return blobs, c.ctx.Err()
+}
+
+// each is inStep, and says in which container a step was refused.
+func (c *captures) each(steps ...func(*capture) error) error {
+	var last *capture
+	for _, step := range steps {
+		if err := inStep(c.containers, func(one *capture) error { last = one; return step(one) }); err != nil {
+			return last.sandbox.blame(last.files.Blame(err))
+		}
+	}
+	return nil
+}
+
+func (c *capture) readInit() (err error) {
+	s := c.sandbox
+	if c.clocks, err = s.readOffsets(); err != nil {
+		return err
+	}
+	if c.init, err = tracee.ReadFields(s.init, "status"); err != nil {
+		return err
+	}
+	c.initNumbers, err = readProcNumbers(s.init)
+	return err
+}
+
+// saveTree begins the record of each process.
+func (c *capture) saveTree() (err error) {
+	s := c.sandbox
+	c.live = fds.Sandbox{InitPID: s.init, Site: s.site, External: c.options.External, Empties: s.empties, Run: c.runIn, Ends: c.options.Ends}
+	c.live.FailedReads, c.live.Level = c.options.FailedReads, s.level
+	s.mu.Lock()
+	c.live.Previous = s.lastFiles
+	s.mu.Unlock()
+	c.saved = map[*frozenProcess]*state.Process{}
+	for _, p := range c.processes {
+		saved, err := c.saveKin(p, c.saved[p.parent])
+		if err != nil {
+			return err
+		}
+		c.saved[p], c.state.Processes = saved, append(c.state.Processes, saved)
+		if p.threads != nil {
+			c.live.Processes = append(c.live.Processes, fds.Process{HostPID: p.pid, PID: int(saved.Pid)})
+		} else {
+			c.live.Zombies = append(c.live.Zombies, saved.Pid)
+		}
+	}
+	c.countReaped()
+	c.steps, err = planTree(c.state.Processes)
+	return err
+}
+
+// saveProcesses completes those records, but for descriptors and the contents of memory.
+func (c *capture) saveProcesses() (err error) {
+	c.spaces = map[*frozenProcess]*addressSpace{}
+	for _, p := range c.processes {
+		if p.threads == nil {
+			continue
+		}
+		saved := c.saved[p]
+		if c.spaces[p], err = c.saveProcess(p, c.all.smaps, saved); err != nil {
+			return fmt.Errorf("process %d: %w", saved.Pid, err)
+		}
+		if saved.LeaderExited {
+			if err := addDeadLeader(p, saved); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.saveBearers(c.saved, c.steps); err != nil || c.state.LastPid != 0 {
+		return err
+	}
+	return c.askInitForLastPID()
+}
+
+func (c *capture) saveAndCountMemory() error {
+	if c.mayShareMuch(c.spaces) {
+		c.count = new(memoryCount)
+	}
+	if err := c.saveMemory(c.spaces); err != nil {
+		return err
+	}
+	if c.count != nil {
+		c.state.CountedBytes = max(less(c.count.total(), c.sandbox.unshared.Load()), 1)
+	}
+	return nil
 }
 
 // refuseSharing checks that threads share all that a clone of ours will, and that processes share nothing.

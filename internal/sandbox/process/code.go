@@ -241,6 +241,7 @@ func (s *searcher) locate(link string, st *unix.Statx_t) (*os.File, *snapshot.Bl
 	if disk == nil || err != nil || st.Nlink == 0 {
 		return nil, nil
 	}
+	path = disk.pathOf(path)
 	file, err := disk.OpenWritten(path)
 	if err == nil {
 		var upper unix.Stat_t

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -260,10 +261,18 @@ func (h hold) refusal() unix.Errno {
 	return 0
 }
 
-// holdOn runs at every copy-up, so it goes through the sandbox's own /proc, which lists its processes in one call.
+// holdOn runs at every copy-up.
 func (s *Sandbox) holdOn(ino uint64) (most hold) {
 	s.scanning.Lock()
 	defer s.scanning.Unlock()
+	for _, c := range s.containers {
+		most = max(most, c.ownHoldOn(ino))
+	}
+	return most
+}
+
+// ownHoldOn goes through the container's own /proc, which lists its processes in one call.
+func (s *Sandbox) ownHoldOn(ino uint64) (most hold) {
 	pids, _ := tracee.ListNumbers(s.init, "root/proc") // if init is gone, so are they
 	for _, pid := range pids {
 		if pid == 1 {
@@ -310,7 +319,7 @@ func descriptorsOf(dir string, ino uint64) (numbers []int) {
 	names, _ := table.Readdirnames(0)
 	for _, name := range names {
 		var st unix.Stat_t
-		if unix.Fstatat(fd, name, &st, 0) == nil && snapshot.TreeInode(st.Ino) == ino && st.Mode&unix.S_IFMT == unix.S_IFREG && isOnDisk(dir+"/fd/"+name) {
+		if unix.Fstatat(fd, name, &st, 0) == nil && snapshot.TreeInode(st.Ino) == ino && st.Mode&unix.S_IFMT == unix.S_IFREG && fds.IsOnOverlay(dir+"/fd/"+name) {
 			number, _ := strconv.Atoi(name)
 			numbers = append(numbers, number)
 		}
@@ -326,7 +335,7 @@ func sharedReadOnly(pid int, dir string, ino uint64) []tracee.Mapping {
 	}
 	maps, _ := tracee.ReadSmapsIn(pid, dir) // empty if it has exited
 	return slices.DeleteFunc(maps, func(m tracee.Mapping) bool {
-		return !m.Shared || m.MayWriteFile() || snapshot.TreeInode(m.Inode) != ino || !isOnDisk(tracee.Path(pid, dir+"/"+m.MapFile()))
+		return !m.Shared || m.MayWriteFile() || snapshot.TreeInode(m.Inode) != ino || !fds.IsOnOverlay(tracee.Path(pid, dir+"/"+m.MapFile()))
 	})
 }
 
@@ -349,10 +358,4 @@ func mapsShared(dir string, ino uint64) bool {
 func isReadOnly(link string) bool {
 	var st unix.Stat_t
 	return unix.Lstat(link, &st) == nil && st.Mode&(unix.S_IRUSR|unix.S_IWUSR) == unix.S_IRUSR
-}
-
-// isOnDisk tells the disk from the overlay that shows /sys by its being writable.
-func isOnDisk(link string) bool {
-	var fs unix.Statfs_t
-	return unix.Statfs(link, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&unix.ST_RDONLY == 0
 }

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -45,10 +44,6 @@ func (r *restorer) watchCPULimits() {
 	if limited == nil {
 		return
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.endWatch = cancel
 	go s.contain(func() {
 		for len(limited) > 0 {
 			wait := time.Minute
@@ -59,7 +54,7 @@ func (r *restorer) watchCPULimits() {
 			})
 			select {
 			case <-time.After(wait):
-			case <-ctx.Done():
+			case <-s.life.Done():
 				return
 			}
 		}

@@ -21,42 +21,51 @@ func decode(image *Image, capabilities uint64) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.Version == 0 || s.Files == nil || int(s.FileBlobs) > len(image.Memory) {
-		return nil, corrupt("malformed header")
+	for one := range statesOf(s) {
+		if one.Version == 0 || one.Files == nil || int(one.FileBlobs) > len(image.Memory) || one != s && len(one.Others) > 0 {
+			return nil, corrupt("malformed header")
+		}
+		if err := checkContainer(one, len(image.Memory), capabilities); err != nil {
+			return nil, err
+		}
 	}
+	return s, nil
+}
+
+func checkContainer(s *state.State, blobs int, capabilities uint64) error {
 	for _, file := range s.Searched {
 		if file.GetFindings() == nil || file.Findings.Validate() != nil {
-			return nil, corrupt("the call sites of inode %d", file.GetInode())
+			return corrupt("the call sites of inode %d", file.GetInode())
 		}
 	}
 	alive, ids := map[int32]bool{initPID: true}, map[int32]bool{}
 	for _, p := range s.Processes {
 		if !alive[p.Parent] || len(p.Threads) == 0 || p.Threads[0].Tid != p.Pid || p.ExitSignal > lastSignal {
-			return nil, corrupt("process %d has no place in the tree", p.Pid)
+			return corrupt("process %d has no place in the tree", p.Pid)
 		}
 		for _, id := range []int32{p.Session, p.Group} {
 			if id < 0 || id == initPID || id > maxPID {
-				return nil, corrupt("session or group %d", id)
+				return corrupt("session or group %d", id)
 			}
 		}
 		for _, t := range p.Threads {
 			if t.Tid <= initPID || t.Tid > maxPID || ids[t.Tid] {
-				return nil, corrupt("thread id %d", t.Tid)
+				return corrupt("thread id %d", t.Tid)
 			}
 			ids[t.Tid] = true
 			if err := checkCredentials(t.Credentials, capabilities); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		check := checkZombie
 		if alive[p.Pid] = !p.Zombie; !p.Zombie {
-			check = func(p *state.Process) error { return checkLive(p, len(image.Memory)) }
+			check = func(p *state.Process) error { return checkLive(p, blobs) }
 		}
 		if err := check(p); err != nil {
-			return nil, fmt.Errorf("process %d: %w", p.Pid, err)
+			return fmt.Errorf("process %d: %w", p.Pid, err)
 		}
 	}
-	return s, checkBearers(s.Processes)
+	return checkBearers(s.Processes)
 }
 
 func checkZombie(p *state.Process) error {

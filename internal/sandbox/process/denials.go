@@ -40,7 +40,8 @@ type denials struct {
 	bySession map[uint32]string
 }
 
-func (d *denials) note(tid int, what string) {
+func (s *Sandbox) noteDenial(tid int, what string) {
+	d := &s.denials
 	const most = 1024                             // nobody takes those of sessions that programs have made
 	status, _ := tracee.ReadFields(tid, "status") // empty if it has been killed
 	d.mu.Lock()
@@ -48,7 +49,7 @@ func (d *denials) note(tid int, what string) {
 	if d.bySession == nil || len(d.bySession) >= most {
 		d.bySession = map[uint32]string{}
 	}
-	d.bySession[uint32(status.Uint("NSsid", 10))] = what
+	d.bySession[s.ownSession(status)] = what
 }
 
 // TakeDenial returns and forgets what was last denied to a process of that session, if anything was.

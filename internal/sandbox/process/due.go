@@ -117,10 +117,14 @@ func (s *Sandbox) RanSince(since time.Time) func(tid int) bool {
 	}
 }
 
+func (c *capture) sessionOf(p *state.Process) uint32 {
+	return Session(c.sandbox.index, uint32(p.Session))
+}
+
 func (c *capture) sessions() (sessions []uint32) {
 	for _, p := range c.state.Processes {
 		if !p.Zombie {
-			sessions = append(sessions, uint32(p.Session))
+			sessions = append(sessions, c.sessionOf(p))
 		}
 	}
 	slices.Sort(sessions)
@@ -129,7 +133,7 @@ func (c *capture) sessions() (sessions []uint32) {
 
 func (c *capture) busySessions() (sessions []uint32) {
 	for _, t := range c.threads {
-		if session := uint32(t.status.Uint("NSsid", 10)); !t.sleep.interrupted && t.StopSignal == 0 && !slices.Contains(sessions, session) {
+		if session := c.sandbox.ownSession(t.status); !t.sleep.interrupted && t.StopSignal == 0 && !slices.Contains(sessions, session) {
 			sessions = append(sessions, session)
 		}
 	}
@@ -145,8 +149,8 @@ func (c *capture) wallDeadlines() map[uint32]int64 {
 	deadlines := map[uint32]int64{}
 	count := func(pid int32, deadline int64) {
 		for p := byPID[pid]; p != nil && deadline != 0; p = byPID[p.Parent] {
-			if first, ok := deadlines[uint32(p.Session)]; !ok || deadline < first {
-				deadlines[uint32(p.Session)] = deadline
+			if first, ok := deadlines[c.sessionOf(p)]; !ok || deadline < first {
+				deadlines[c.sessionOf(p)] = deadline
 			}
 		}
 	}

@@ -102,14 +102,14 @@ type clockReading struct {
 // refuseClockReaders has a capture try again while a thread is in the middle of the vDSO, or in a handler that will return
 // there. It may hold this host's time and be about to add the sandbox's offset, which a restore changes. One that is
 // still there though job control has stopped it, or that stays at the same point, is not going to leave, and is captured as it is.
-func (c *capture) refuseClockReaders() (err error) {
+func (f *Frozen) refuseClockReaders() (err error) {
 	const mostTries = 25
 	readings := map[int]clockReading{}
-	for tid, t := range c.threads {
+	for tid, t := range f.threads {
 		if t.inVDSO == "" || t.StopSignal != 0 {
 			continue
 		}
-		reading := c.sandbox.readings[tid]
+		reading := f.sandbox.readings[tid]
 		if reading.registers != t.inVDSO {
 			reading = clockReading{registers: t.inVDSO}
 		}
@@ -118,7 +118,7 @@ func (c *capture) refuseClockReaders() (err error) {
 			err = transient(t.status, "it is in the middle of reading a clock")
 		}
 	}
-	c.sandbox.readings = readings
+	f.sandbox.readings = readings
 	return err
 }
 

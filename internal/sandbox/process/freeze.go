@@ -35,12 +35,13 @@ type Frozen struct {
 }
 
 type frozenProcess struct {
-	id      int
-	pid     int            // of a thread that lives, for /proc
-	parent  *frozenProcess // nil under init
-	bearer  *thread        // of the parent
-	threads []*thread      // none for a zombie
-	stubs   []*stubs.Page  // once a capture has installed them
+	container *Sandbox
+	id        int
+	pid       int            // of a thread that lives, for /proc
+	parent    *frozenProcess // nil under init
+	bearer    *thread        // of the parent
+	threads   []*thread      // none for a zombie
+	stubs     []*stubs.Page  // once a capture has installed them
 }
 
 // Freeze stops the sandbox. Init must not start commands meanwhile. If it fails, the sandbox runs on.
@@ -155,8 +156,8 @@ func (f *Frozen) stopAll(ctx context.Context) error {
 // walk stops parents before their children, since the parent of a vfork cannot stop until its child has gone on.
 func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 	found := []*frozenProcess{}
-	var spared []int // threads
-	visit := func(parent *frozenProcess, tid int) error {
+	var spared []frozenProcess // one for each thread
+	visit := func(container *Sandbox, parent *frozenProcess, tid int) error {
 		children, err := childrenOf(tid)
 		if err != nil && parent != nil {
 			return errUnsettled
@@ -165,13 +166,15 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 			threads, err := f.stopOne(ctx, pid)
 			if err != nil && f.spares != nil && f.spares(pid) {
 				tids, _ := tracee.ListNumbers(pid, "task") // it may have gone
-				spared = append(spared, tids...)
+				for _, tid := range tids {
+					spared = append(spared, frozenProcess{container: container, pid: tid})
+				}
 				continue
 			} else if err != nil {
-				return err
+				return container.blame(err)
 			}
 			if parent != nil || threads != nil { // init reaps its own
-				p := &frozenProcess{id: pid, pid: pid, parent: parent, bearer: f.threads[tid], threads: threads}
+				p := &frozenProcess{container: container, id: pid, pid: pid, parent: parent, bearer: f.threads[tid], threads: threads}
 				if found = append(found, p); threads != nil {
 					p.pid = threads[0].TID
 				}
@@ -179,20 +182,22 @@ func (f *Frozen) walk(ctx context.Context) ([]*frozenProcess, error) {
 		}
 		return err
 	}
-	if err := visit(nil, f.sandbox.init); err != nil {
-		return nil, err
+	for _, container := range f.sandbox.containers {
+		if err := visit(container, nil, container.init); err != nil {
+			return nil, err
+		}
 	}
 	for i := 0; i < len(found) || len(spared) > 0; {
 		if i == len(found) {
-			tid := spared[0]
+			thread := spared[0]
 			spared = spared[1:]
-			if err := visit(new(frozenProcess), tid); err != nil {
+			if err := visit(thread.container, new(frozenProcess), thread.pid); err != nil {
 				return nil, err
 			}
 			continue
 		}
 		for _, t := range found[i].threads {
-			if err := visit(found[i], t.TID); err != nil {
+			if err := visit(found[i].container, found[i], t.TID); err != nil {
 				return nil, err
 			}
 		}

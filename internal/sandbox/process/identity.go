@@ -28,13 +28,22 @@ type Disk struct {
 	// OpenWritten opens a regular file of the upper layer. Its error is os.ErrNotExist unless the contents are there.
 	OpenWritten func(path string) (*os.File, error)
 	Filler      Filler
+	// PathOf, if set, returns where on the disk a path of the container is. Without it, the container's root is the disk's.
+	PathOf func(path string) string
 	// Copying, if set, is called before a copy-up that a freeze would have to wait for.
 	Copying func() (done func())
 	// AnnounceFirstTries, if set, is called before processes are restored whose stubs do not repeat a first write.
 	AnnounceFirstTries func()
 }
 
-// SetDisk must be called before any program runs. Without it, captures and restores must all be on one mount.
+func (d *Disk) pathOf(path string) string {
+	if d.PathOf == nil {
+		return path
+	}
+	return d.PathOf(path)
+}
+
+// SetDisk must be called for each container, before any program runs. Without it, captures and restores must all be on one mount.
 func (s *Sandbox) SetDisk(disk Disk) {
 	s.disk.Store(&disk)
 }
@@ -85,12 +94,11 @@ func (c *capture) installStubs() error {
 		if err = cmp.Or(err, patient.moveClockReaders()); err != nil {
 			return fmt.Errorf("redirecting the calls of process %d: %w", p.pid, err)
 		}
-		if obstacle != nil && c.untranslated == nil {
-			c.untranslated = uncapturable(p.threads[0].status, "files would change their device and inode numbers for it, because of %.200s: %s",
+		if obstacle != nil && c.all.untranslated == nil {
+			c.all.untranslated = uncapturable(p.threads[0].status, "files would change their device and inode numbers for it, because of %.200s: %s",
 				nameOfCode(p.pid, obstacle.Code.Start), obstacle.Why)
 		}
 	}
-	c.state.Searched = c.sandbox.searched.save()
 	c.state.SmallMinor = !c.sandbox.formerDevice.Load()
 	return nil
 }
@@ -300,11 +308,13 @@ func (s *Sandbox) SearchCode(ctx context.Context) {
 	const patience = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	searcher := s.newSearcher(ctx)
-	pids, _ := tracee.ListNumbers(s.init, "root/proc") // if init is gone, so are they
-	for _, pid := range pids {
-		if pid != initPID && ctx.Err() == nil {
-			_, _ = searcher.codeOf(tracee.Path(s.init, fmt.Sprintf("root/proc/%d/", pid))) // the capture meets any error again
+	for _, c := range s.containers {
+		searcher := c.newSearcher(ctx)
+		pids, _ := tracee.ListNumbers(c.init, "root/proc") // if init is gone, so are they
+		for _, pid := range pids {
+			if pid != initPID && ctx.Err() == nil {
+				_, _ = searcher.codeOf(tracee.Path(c.init, fmt.Sprintf("root/proc/%d/", pid))) // the capture meets any error again
+			}
 		}
 	}
 }

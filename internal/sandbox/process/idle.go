@@ -33,7 +33,7 @@ func (s *Sandbox) Idle() (idle bool, next time.Duration, err error) {
 	if err != nil || s.largeCalls.Load() > 0 {
 		return false, 0, err
 	}
-	pids, err := childrenOf(s.init)
+	pids, err := s.childrenOfInits()
 	if err != nil {
 		return false, 0, err
 	}
@@ -208,7 +208,7 @@ func (c *capture) nextTimer() time.Duration {
 // an exit, a signal, or the expiry of a timerfd.
 func (c *capture) hasNews(quiet map[int]quietThread) bool {
 	for tid := range quiet {
-		if c.threads[tid] == nil {
+		if c.all.threads[tid] == nil {
 			return true
 		}
 	}

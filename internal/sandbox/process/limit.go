@@ -53,8 +53,8 @@ func (s *Sandbox) EnforceLimit(ctx context.Context, limit uint64, killing, count
 	counted()
 	s.absent.Store(less(count.held.bytes(), count.copied))
 	total := count.total() + pageTables
-	s.unshared.Store(min(s.unshared.Load(), less(total, largest))) // no process shares anything with itself
-	if total <= limit+s.unshared.Load()+ours {
+	s.lowerUnshared(less(total, largest)) // no process shares anything with itself
+	if total <= limit+s.UnsharedBytes()+ours {
 		return count.copied, nil
 	}
 	killing()
@@ -68,7 +68,7 @@ func (s *Sandbox) EnforceLimitRunning(limit uint64, present func() uint64, killi
 	for range 2 { // a process that comes or goes can spoil a count
 		total := present()
 		var absent uint64
-		if absent, victim = s.countAbsent(); total+absent <= limit+s.unshared.Load() || victim == 0 {
+		if absent, victim = s.countAbsent(); total+absent <= limit+s.UnsharedBytes() || victim == 0 {
 			return nil
 		}
 	}
@@ -77,7 +77,7 @@ func (s *Sandbox) EnforceLimitRunning(limit uint64, present func() uint64, killi
 		return err
 	}
 	defer unix.Close(fd)
-	if namespace, err := namespaceOf(victim); err != nil || namespace != s.namespace {
+	if s.containerOf(victim) == nil {
 		return tracee.ErrGone
 	}
 	killing()
@@ -89,7 +89,7 @@ func (s *Sandbox) countAbsent() (bytes uint64, victim int) {
 	held := pages(s.memory.Unmoved()).union(nil)
 	var mapped, private pages
 	var largest uint64
-	pids, _ := childrenOf(s.init) // whatever cannot be read has gone
+	pids, _ := s.childrenOfInits() // whatever cannot be read has gone
 	for i := 0; i < len(pids); i++ {
 		tids, _ := tracee.ListNumbers(pids[i], "task")
 		counted := false
@@ -156,7 +156,21 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 
 // UnsharedBytes returns how much more the processes' memory counts for because they have been restored.
 // EnforceLimit lowers it as the copies go.
-func (s *Sandbox) UnsharedBytes() uint64 { return s.unshared.Load() }
+func (s *Sandbox) UnsharedBytes() (bytes uint64) {
+	for _, c := range s.containers {
+		bytes += c.unshared.Load()
+	}
+	return bytes
+}
+
+// lowerUnshared leaves UnsharedBytes at most that.
+func (s *Sandbox) lowerUnshared(most uint64) {
+	for _, c := range s.containers {
+		own := min(c.unshared.Load(), most)
+		c.unshared.Store(own)
+		most -= own
+	}
+}
 
 // mayShareMuch reports whether two processes are large enough for it, or have paged memory.
 func (f *Frozen) mayShareMuch(spaces map[*frozenProcess]*addressSpace) bool {

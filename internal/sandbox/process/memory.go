@@ -161,20 +161,22 @@ func planMemory(saved *state.State, occasion Occasion) (map[int32]*layout, error
 }
 
 // restoreBytes is for Image.RestoreBytes. It counts the pages that processes may come to share once for each.
-func restoreBytes(saved *state.State, blobs []snapshot.Blob) uint64 {
+func restoreBytes(first *state.State, blobs []snapshot.Blob) (bytes uint64) {
 	const ofProcess, ofThread, ofArea, ofFile = 128 << 10, 32 << 10, 1 << 10, 4 << 10
-	bytes := uint64(resumeLoadBudget + 2*proto.Size(saved.Files) + ofFile*len(saved.Files.GetFiles()))
-	for _, blob := range blobs[:saved.FileBlobs] {
+	for _, blob := range blobs[:first.FileBlobs] {
 		bytes += uint64(blob.DataBytes())
 	}
-	layouts, _ := planMemory(saved, Resuming) // a restore that cannot plan takes nothing
-	for _, p := range saved.Processes {
-		bytes += uint64(ofProcess + ofThread*len(p.Threads))
-		for _, a := range cmp.Or(layouts[p.Pid], new(layout)).areas {
-			if a.File != 0 && a.isPaged() { // see copyShortSegments
-				a = a.allCopied()
+	for saved := range statesOf(first) {
+		bytes += uint64(resumeLoadBudget + 2*proto.Size(saved.Files) + ofFile*len(saved.Files.GetFiles()))
+		layouts, _ := planMemory(saved, Resuming) // a restore that cannot plan takes nothing
+		for _, p := range saved.Processes {
+			bytes += uint64(ofProcess + ofThread*len(p.Threads))
+			for _, a := range cmp.Or(layouts[p.Pid], new(layout)).areas {
+				if a.File != 0 && a.isPaged() { // see copyShortSegments
+					a = a.allCopied()
+				}
+				bytes += ofArea + a.copied.bytes()
 			}
-			bytes += ofArea + a.copied.bytes()
 		}
 	}
 	return bytes
@@ -456,8 +458,11 @@ func (r *restorer) remember() error {
 		}
 		s.trackers[r.tasks[p.Pid].threads[0].TID] = &tracker{sandbox: s, last: last}
 	}
-	s.bases, s.loads, s.own = bases, r.planLoads(), r.planOwn()
+	for id, data := range s.bases { // those of the containers before
+		bases[id] = bases[id].union(data)
+	}
+	s.bases, s.loads, s.own = bases, append(s.loads, r.planLoads()...), append(s.own, r.planOwn()...)
 	s.lastFiles = r.state.Files.Watches()
-	s.absent.Store(absent.bytes())
+	s.absent.Add(absent.bytes())
 	return nil
 }

@@ -74,7 +74,7 @@ func receiveNotices(listener int, serving *sync.WaitGroup, answering turn) {
 		found, ok := sandboxes.Load(namespace)
 		if what, errno := n.denial(); errno != 0 {
 			if ok && what != "" {
-				found.(*Sandbox).denials.note(int(n.tid), what)
+				found.(*Sandbox).noteDenial(int(n.tid), what)
 			}
 			n.fail(errno)
 			continue

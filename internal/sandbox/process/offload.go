@@ -170,7 +170,7 @@ func (v *visit) offload(ctx context.Context) error {
 	})
 	// It may have stored some even if it has failed.
 	if stopped.HeldBytes() >= leastShown {
-		v.sandbox.paged.note(v.process.pid, int32(v.process.threads[0].status.Uint("NStgid", 10)), v.paged, true)
+		v.process.container.paged.note(v.process.pid, int32(v.process.threads[0].status.Uint("NStgid", 10)), v.paged, true)
 	}
 	return err
 }

@@ -26,6 +26,8 @@ type plan struct {
 	descendants map[int32][]stubs.Descendant
 	// copies is the latest that a restore has made.
 	copies atomic.Pointer[copyPlan]
+	// containers has the plan of each. The first is this one, and only that has this field.
+	containers []*plan
 }
 
 type planKey struct {
@@ -56,10 +58,13 @@ func planOf(image *Image, occasion Occasion) (*plan, error) {
 	key := planKey{[sha256.Size]byte(sum.Sum(nil)), len(image.State), occasion}
 	made, _ := plans.SetIfAbsent(key, sync.OnceValues(func() (*plan, error) {
 		p, err := newPlan(image, occasion)
-		if err == nil {
-			p.bare = bareCopy(p.state)
+		if err != nil {
+			return nil, err
 		}
-		return p, err
+		for _, one := range p.containers {
+			one.bare = bareCopy(one.state)
+		}
+		return p, nil
 	}))
 	return made()
 }
@@ -69,6 +74,19 @@ func newPlan(image *Image, occasion Occasion) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	var containers []*plan
+	for one := range statesOf(saved) {
+		p, err := planContainer(one, occasion)
+		if err != nil {
+			return nil, err
+		}
+		containers = append(containers, p)
+	}
+	saved.Others, containers[0].containers = nil, containers
+	return containers[0], nil
+}
+
+func planContainer(saved *state.State, occasion Occasion) (_ *plan, err error) {
 	p := &plan{state: saved, descendants: findDescendants(saved.Processes)}
 	if p.steps, err = planTree(saved.Processes); err != nil {
 		return nil, corrupt("%v", err)
@@ -85,6 +103,17 @@ func newPlan(image *Image, occasion Occasion) (*plan, error) {
 	}
 	p.used = p.used.union(nil)
 	return p, nil
+}
+
+// processes yields those of all containers.
+func (p *plan) processes(yield func(*state.Process, *layout) bool) {
+	for _, one := range p.containers {
+		for _, process := range one.state.Processes {
+			if !yield(process, one.layouts[process.Pid]) {
+				return
+			}
+		}
+	}
 }
 
 func bareCopy(saved *state.State) *state.State {

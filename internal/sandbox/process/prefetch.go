@@ -33,7 +33,10 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 	if err != nil {
 		return nil, err
 	}
-	saved, layouts := planned.state, planned.layouts
+	processes := 0
+	for range planned.processes {
+		processes++
+	}
 	var mu sync.Mutex
 	room := guessMemory / guessPiece
 	var parts errgroup.Group
@@ -46,7 +49,7 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 			blob := image.Memory[number-1]
 			likely, known := edges(p, mapped), hotPages(workingSet, number, mapped).union(copied)
 			blob.LoadNodes(ctx, chunks, known.union(likely).ranges())
-			guessed := snapshot.Bargains(ctx, chunks, blob, likely.ranges(), guessBudget/int64(len(saved.Processes)))
+			guessed := snapshot.Bargains(ctx, chunks, blob, likely.ranges(), guessBudget/int64(processes))
 			mu.Lock()
 			kept := guessed[:min(len(guessed), room)]
 			guesses, room = append(guesses, snapshot.Hint{Memory: int(number) - 1, Ranges: kept}), room-len(kept)
@@ -58,8 +61,7 @@ func Prefetch(ctx context.Context, chunks snapshot.Prefetcher, image *Image, occ
 			return snapshot.Prefetch(ctx, chunks, &snapshot.Manifest{Memory: []snapshot.Blob{blob}}, hints)
 		})
 	}
-	for _, p := range saved.Processes {
-		l := layouts[p.Pid]
+	for p, l := range planned.processes {
 		certain := l.copied
 		if l.private.bytes() <= resumeLoadBudget { // each fault there would fetch a chunk for one page
 			certain = certain.union(l.private.minus(middles(p)))
@@ -98,8 +100,8 @@ func Scattered(image *Image) (hints []snapshot.Hint) {
 		return nil
 	}
 	room := uint64(resumeLoadBudget)
-	for _, p := range planned.state.Processes {
-		if far := planned.layouts[p.Pid].private.intersect(middles(p)); far != nil && far.bytes() <= room {
+	for p, l := range planned.processes {
+		if far := l.private.intersect(middles(p)); far != nil && far.bytes() <= room {
 			hints, room = append(hints, snapshot.Hint{Memory: int(p.Memory.Own) - 1, Ranges: far.ranges()}), room-far.bytes()
 		}
 	}

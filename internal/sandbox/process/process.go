@@ -11,6 +11,8 @@
 //     the memory that it stands for are dealt with by ServeNotices.
 //   - One party at a time stops a sandbox's threads: a freeze, a restore, a conversion, a copy-up or HideFreeze (see gate).
 //
+// A sandbox may have several containers, each under an init of its own. They stop, are captured and are restored together (containers.go).
+//
 // Init is pid 1 of the sandbox. It is single-threaded, holds every capability in the sandbox's user namespace, and
 // is never captured. Restored processes are cloned from it.
 package process
@@ -75,7 +77,9 @@ func corrupt(format string, args ...any) error {
 type UncapturableError struct {
 	PID     int // inside the sandbox
 	Command string
-	What    string
+	// Container is the name of the process's, if the sandbox has any.
+	Container string
+	What      string
 	// Transient says that the state usually passes by itself: thaw, wait a moment and try again.
 	Transient bool
 	// UnlessEnded says that a capture with CaptureOptions.Ends would succeed.
@@ -85,6 +89,9 @@ type UncapturableError struct {
 func (e *UncapturableError) Error() string {
 	if e.PID == 0 { // no one process has it
 		return "the sandbox cannot be captured: " + e.What
+	}
+	if e.Container != "" {
+		return fmt.Sprintf("process %d (%s) of the container %s cannot be captured: %s", e.PID, e.Command, e.Container, e.What)
 	}
 	return fmt.Sprintf("process %d (%s) cannot be captured: %s", e.PID, e.Command, e.What)
 }
@@ -100,17 +107,31 @@ func transient(status tracee.Fields, what string) *UncapturableError {
 }
 
 // A Sandbox is the processes under one init, and what we remember about them between calls.
+// If the sandbox has several containers, each has a Sandbox. A method acts on them all, unless it says otherwise.
 type Sandbox struct {
+	*whole
+	index     int // in containers
+	name      string
+	site      fds.Site
 	init      int
-	level     level.Level // see SetLevel
-	namespace uint64      // inode of the pid namespace
-	gate      gate
-	memory    *pager.Group
-	absent    atomic.Uint64 // see AbsentBytes
+	namespace uint64 // inode of the pid namespace
+	disk      atomic.Pointer[Disk]
 	unshared  atomic.Uint64 // see UnsharedBytes
-	calls     atomic.Int64  // see Calls
-	denials   denials
 	paged     pagedProcesses
+	// coverings are by the host's pids, and are not changed after Restore.
+	coverings map[int]covering
+	lastFiles *fds.State // under mu
+}
+
+// A whole is what the containers of a sandbox share.
+type whole struct {
+	containers []*Sandbox
+	level      level.Level // see SetLevel
+	gate       gate
+	memory     *pager.Group
+	absent     atomic.Uint64 // see AbsentBytes
+	calls      atomic.Int64  // see Calls
+	denials    denials
 	// ownCalls is set while the threads that run are making calls for us, which may copy files up.
 	ownCalls atomic.Bool
 	freezer  atomic.Pointer[Freezer]
@@ -121,9 +142,8 @@ type Sandbox struct {
 	hasLargeCall atomic.Bool
 	// calledOff has the threads whose copy-up has given way to a stop, until they have stopped.
 	calledOff sync.Map
-	filling   sync.Map   // the threads whose files are being filled, or just were
-	scanning  sync.Mutex // keeps holdOn to one processor, however many threads copy
-	disk      atomic.Pointer[Disk]
+	filling   sync.Map                   // the threads whose files are being filled, or just were
+	scanning  sync.Mutex                 // keeps holdOn to one processor, however many threads copy
 	mounted   atomic.Pointer[stubs.Disk] // see mountedDisk
 	// formerDevice is set in a family that began with stubs.FormerDevice.
 	formerDevice atomic.Bool
@@ -145,25 +165,21 @@ type Sandbox struct {
 	endLife func()
 	// seizing keeps a thread from making a PTRACE_TRACEME between our attaching to it and our interrupting it.
 	seizing sync.Mutex
-	// coverings are by the host's pids, and are not changed after Restore.
-	coverings map[int]covering
 
 	mu sync.Mutex
 	// bases are the pager's files that are mapped, each with the offsets at which it stands for a program's data.
 	// The map is replaced, never changed.
 	bases      map[fileID]pages
-	loads      []load              // see LoadShared
-	own        []ownPages          // see FetchOwn
-	trackers   map[int]*tracker    // by process
-	sleeps     map[int]sleep       // by thread: the calls that restart_syscall stands for
-	quiet      map[int]quietThread // by thread, when Idle last said yes
-	quietSince time.Time           // when that Idle began
-	tracings   map[int]tracing     // by thread
-	lastFiles  *fds.State
+	loads      []load               // see LoadShared
+	own        []ownPages           // see FetchOwn
+	trackers   map[int]*tracker     // by process
+	sleeps     map[int]sleep        // by thread: the calls that restart_syscall stands for
+	quiet      map[int]quietThread  // by thread, when Idle last said yes
+	quietSince time.Time            // when that Idle began
+	tracings   map[int]tracing      // by thread
 	empties    map[uint64]bool      // for fds, under the gate
 	readings   map[int]clockReading // by thread, under the gate
 	callers    map[caller]bool      // see mayNeedStubs
-	endWatch   func()               // see watchCPULimits
 	closed     bool
 	// notices are those being attended to, with what calls each off. fewestNotices is their least number since the last sweep.
 	notices       map[*notice]func()
@@ -188,31 +204,40 @@ func namespaceOf(pid int) (uint64, error) {
 // Open returns the Sandbox under an init. Open each init once, and Close it when it has died.
 // The caller closes memory after that.
 func Open(initPID int, memory *pager.Group) (*Sandbox, error) {
-	namespace, err := namespaceOf(initPID)
-	if err != nil {
-		return nil, err
-	}
-	s := &Sandbox{init: initPID, level: level.Top, namespace: namespace, memory: memory, empties: map[uint64]bool{},
+	return OpenContainers([]Container{{InitPID: initPID, Site: fds.Alone}}, memory)
+}
+
+// OpenContainers is Open for a sandbox of several containers. It returns the Sandbox of the first.
+func OpenContainers(containers []Container, memory *pager.Group) (*Sandbox, error) {
+	w := &whole{level: level.Top, memory: memory, empties: map[uint64]bool{},
 		trackers: map[int]*tracker{}, sleeps: map[int]sleep{}, tracings: map[int]tracing{}, notices: map[*notice]func(){},
 		planning: make(turn, 1), preparing: make(turn, 1), stubbing: make(turn, 1),
 		offering: make(turn, 1), describing: make(turn, 4), starting: make(turn, 4), fills: make(turn, 2)}
-	s.life, s.endLife = context.WithCancel(context.Background())
-	s.gate.changed.L = &s.gate.mu
-	memory.StopWith(s.standStill)
-	sandboxes.Store(namespace, s)
-	return s, nil
+	for i, c := range containers {
+		namespace, err := namespaceOf(c.InitPID)
+		if err != nil {
+			return nil, err
+		}
+		w.containers = append(w.containers, &Sandbox{whole: w, index: i, name: c.Name, site: c.Site, init: c.InitPID, namespace: namespace})
+	}
+	w.life, w.endLife = context.WithCancel(context.Background())
+	w.gate.changed.L = &w.gate.mu
+	memory.StopWith(w.containers[0].standStill)
+	for _, s := range w.containers {
+		sandboxes.Store(s.namespace, s)
+	}
+	return w.containers[0], nil
 }
 
 // Close frees what the Sandbox holds. Its processes must be dead, since ServeNotices no longer knows them.
 func (s *Sandbox) Close() {
-	sandboxes.CompareAndDelete(s.namespace, s) // the number may have been reused already
+	for _, c := range s.containers {
+		sandboxes.CompareAndDelete(c.namespace, c) // the number may have been reused already
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
 	s.endLife()
-	if s.endWatch != nil {
-		s.endWatch()
-	}
 	for _, t := range s.trackers {
 		t.close()
 	}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -16,7 +17,7 @@ import (
 // leastShown is how much a process must have left with the pager for that. It takes two more mounts.
 const leastShown = 8 << 20
 
-// pagedProcesses are those of a sandbox. The lock is a leaf.
+// pagedProcesses are those of a container. The lock is a leaf.
 type pagedProcesses struct {
 	mu    sync.Mutex
 	byPID map[int]*pagedProcess // by the host's
@@ -53,9 +54,12 @@ func (all *pagedProcesses) note(hostPID int, pid int32, space *pager.Space, need
 // AbsentPages returns what is to be added to the resident size of the process that has that pid on the host.
 func (s *Sandbox) AbsentPages(pid int) uint64 {
 	const share, longestStale = 10, 100 * time.Millisecond
-	s.paged.mu.Lock()
-	p := s.paged.byPID[pid]
-	s.paged.mu.Unlock()
+	var p *pagedProcess
+	for _, c := range s.containers {
+		c.paged.mu.Lock()
+		p = cmp.Or(p, c.paged.byPID[pid])
+		c.paged.mu.Unlock()
+	}
 	if p == nil {
 		return 0
 	}
@@ -68,7 +72,7 @@ func (s *Sandbox) AbsentPages(pid int) uint64 {
 	return p.absent
 }
 
-// TakeUncovered returns the mounts that each process needs which offloads have added since the last call, as in jail.Options.Live.
+// TakeUncovered returns the mounts that each process of this container needs which offloads have added since the last call, as in jail.Options.Live.
 // statDir and run are as in RestoreOptions.
 func (s *Sandbox) TakeUncovered(statDir string, run uint64) (mounts []map[string]string) {
 	s.paged.mu.Lock()

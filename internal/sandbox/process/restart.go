@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"golang.org/x/sys/unix"
 )
@@ -235,7 +236,7 @@ func (c call) meetsAnotherFile(tid int) bool {
 	var stat unix.Statx_t
 	link := tracee.Path(tid, "fd/"+strconv.Itoa(number))
 	err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat)
-	return err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && isOnDisk(link)
+	return err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && fds.IsOnOverlay(link)
 }
 
 func (c call) takesAnyFile() bool {

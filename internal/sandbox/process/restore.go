@@ -99,6 +99,9 @@ type restorer struct {
 	keeper  *task // of init's descriptor table, if there are bearers
 }
 
+// restorers are those of all containers.
+type restorers []*restorer
+
 // Restore starts an Image's processes under an init that has had no children, and returns the caller's ends of
 // their streams (see CaptureOptions.External). Timers and sleeps follow the clocks of init's time namespace.
 // After a failure the sandbox must be destroyed.
@@ -106,30 +109,10 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	if len(image.State) == 0 {
 		return map[uint64]*os.File{}, nil
 	}
-	r := &restorer{sandbox: s, ctx: ctx, options: options, blobs: image.Memory, tasks: map[int32]*task{},
-		vdsos: map[int32]uint64{}, bearers: map[int32]*tracee.Thread{}, spaces: map[int32]*pager.Space{}, hot: map[int32]pages{}}
-	if r.init, err = tracee.ReadFields(s.init, "status"); err != nil {
+	all, err := s.newRestorers(ctx, image, options)
+	if err != nil {
 		return nil, err
 	}
-	if r.clocks, err = s.readOffsets(); err != nil {
-		return nil, err
-	}
-	if r.plan, err = planOf(image, options.Occasion); err != nil {
-		return nil, err
-	}
-	if r.state, err = r.plan.stateFor(r.init.Uint("CapBnd", 16)); err != nil {
-		return nil, err
-	}
-	if err := checkStubs(ctx, r.state, image.Memory, options.Reader); err != nil {
-		return nil, err
-	}
-	if r.disk, err = s.mountedDisk(); err != nil {
-		return nil, err
-	}
-	s.searched.load(r.state.Searched)
-	s.formerDevice.Store(showsFormerDevice(r.state))
-	s.noteOldStubs(r.state)
-	r.layouts = r.plan.layouts
 	if err := s.gate.enter(ctx); err != nil {
 		return nil, err
 	}
@@ -151,13 +134,15 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 	defer s.ownCalls.Store(false)
 	err = tracer.Do(func() error {
 		err := panics.Catch(func() (err error) {
-			external, err = r.run(tracer, r.plan.steps)
+			external, err = all.run(tracer)
 			return err
 		})
 		if err != nil {
 			// Some may still be privileged, or known only to the kernel. All die with init.
-			_ = unix.Kill(s.init, unix.SIGKILL)
-			r.killAll()
+			for _, r := range all {
+				_ = unix.Kill(r.sandbox.init, unix.SIGKILL)
+				r.killAll()
+			}
 		}
 		return err
 	})
@@ -170,8 +155,44 @@ func (s *Sandbox) Restore(ctx context.Context, image *Image, options RestoreOpti
 		}
 		return nil, fmt.Errorf("restoring processes: %w", err)
 	}
-	r.watchCPULimits()
+	for _, r := range all {
+		r.watchCPULimits()
+	}
 	return external, nil
+}
+
+func (s *Sandbox) newRestorers(ctx context.Context, image *Image, options RestoreOptions) (all restorers, err error) {
+	first, err := planOf(image, options.Occasion)
+	if err != nil {
+		return nil, err
+	}
+	if len(first.containers) != len(s.containers) {
+		return nil, corrupt("it has %d containers, and the sandbox %d", len(first.containers), len(s.containers))
+	}
+	for i, plan := range first.containers {
+		r := &restorer{sandbox: s.containers[i], ctx: ctx, options: options, blobs: image.Memory, plan: plan, layouts: plan.layouts, tasks: map[int32]*task{},
+			vdsos: map[int32]uint64{}, bearers: map[int32]*tracee.Thread{}, spaces: map[int32]*pager.Space{}, hot: map[int32]pages{}}
+		if r.init, err = tracee.ReadFields(r.sandbox.init, "status"); err != nil {
+			return nil, err
+		}
+		if r.clocks, err = r.sandbox.readOffsets(); err != nil {
+			return nil, err
+		}
+		if r.state, err = plan.stateFor(r.init.Uint("CapBnd", 16)); err != nil {
+			return nil, err
+		}
+		if err := checkStubs(ctx, r.state, image.Memory, options.Reader); err != nil {
+			return nil, err
+		}
+		if r.disk, err = s.mountedDisk(); err != nil {
+			return nil, err
+		}
+		s.noteOldStubs(r.state)
+		all = append(all, r)
+	}
+	s.searched.load(all[0].state.Searched)
+	s.formerDevice.Store(showsFormerDevice(all[0].state))
+	return all, nil
 }
 
 func (r *restorer) killAll() {
@@ -190,109 +211,140 @@ func (r *restorer) killAll() {
 	}
 }
 
-func (r *restorer) run(tracer *tracee.Tracer, steps []step) (map[uint64]*os.File, error) {
-	if err := r.prepareInit(tracer); err != nil {
+func (all restorers) run(tracer *tracee.Tracer) (map[uint64]*os.File, error) {
+	options := all[0].options
+	if err := inStep(all, func(r *restorer) error { return r.prepareInit(tracer) }); err != nil {
 		return nil, fmt.Errorf("init: %w", err)
 	}
 	warmed := make(chan struct{})
 	go func() {
 		defer close(warmed)
-		if r.options.Fetched != nil {
-			r.warm(r.options.Fetched())
+		if options.Fetched != nil {
+			guesses := options.Fetched()
+			for _, r := range all {
+				r.warm(guesses)
+			}
 		}
 	}()
-	init := r.tasks[initPID]
-	r.files = fds.NewRestorer(r.ctx, r.state.Files, r.blobs[:r.state.FileBlobs], r.options.Reader, r.sandbox.init)
-	r.files.OpenMark, r.files.Spare = r.options.OpenMark, r.passed[spareKey]
-	if err := r.files.Begin(init.forFiles()); err != nil {
-		return nil, err
-	}
-	if err := r.planCopies(init.scratch.Addr); err != nil {
-		return nil, err
-	}
-	if most := r.mostUnshared(); most > 0 && r.options.Unsharing != nil {
-		r.options.Unsharing(most)
-	}
-	if err := r.mapTemplates(init); err != nil {
-		return nil, fmt.Errorf("memory that processes share: %w", err)
-	}
-	early := r.hasBearers() // which are threads
-	if early {
-		if err := r.rewindClocks(warmed); err != nil {
-			return nil, err
-		}
-	}
-	// Leaders that are dead stand in for a little longer, as a socket may remember them.
-	last := len(steps)
-	for last > 0 && steps[last-1].kind == reap {
-		last--
-	}
-	if err := r.buildTree(steps[:last]); err != nil {
-		return nil, err
-	}
-	if err := r.coverStats(); err != nil {
-		return nil, err
-	}
-	if err := r.files.Open(func(pid int) fds.Task {
-		if t := r.tasks[int32(pid)]; t != nil {
-			return t.forFiles()
-		}
-		return fds.Task{}
-	}); err != nil {
-		return nil, err
-	}
-	if err := r.buildTree(steps[last:]); err != nil {
-		return nil, err
-	}
-	if err := r.each(r.endZombie); err != nil {
-		return nil, err
-	}
-	if err := r.each(r.stopJob); err != nil {
-		return nil, err
-	}
-	if err := r.leaveTableToKeeper(); err != nil {
-		return nil, err
-	}
-	if err := r.eachCrew(r.loadMemory); err != nil {
-		return nil, err
-	}
-	if !early {
-		if err := r.rewindClocks(warmed); err != nil {
-			return nil, err
-		}
-	}
-	primed := r.prime()
-	defer func() { _ = primed() }() // after another failure
-	if err := r.eachCrew(r.loadProcesses); err != nil {
-		return nil, err
-	}
-	external, err := r.files.Finish()
+	files, err := all.beginFiles()
 	if err != nil {
 		return nil, err
 	}
-	if err := r.finishAll(); err != nil {
+	if err := all.shareCopies(); err != nil {
+		return nil, err
+	}
+	early := slices.ContainsFunc(all, (*restorer).hasBearers) // which are threads
+	if early {
+		if err := all.rewindClocks(warmed); err != nil {
+			return nil, err
+		}
+	}
+	if err := inStep(all, (*restorer).buildLiving, (*restorer).coverStats); err != nil {
+		return nil, err
+	}
+	if err := files.Open(all.taskForFiles); err != nil {
+		return nil, err
+	}
+	if err := inStep(all, (*restorer).settleTree, func(r *restorer) error { return r.eachCrew(r.loadMemory) }); err != nil {
+		return nil, err
+	}
+	if !early {
+		if err := all.rewindClocks(warmed); err != nil {
+			return nil, err
+		}
+	}
+	primed := all.prime()
+	defer func() { _ = primed() }() // after another failure
+	if err := inStep(all, func(r *restorer) error { return r.eachCrew(r.loadProcesses) }); err != nil {
+		return nil, err
+	}
+	external, err := files.Finish()
+	if err != nil {
+		return nil, err
+	}
+	if err := inStep(all, (*restorer).finishAll, func(r *restorer) error { return r.each(r.giveToDebuggers) }, (*restorer).tidyInit); err != nil {
 		return external, err
 	}
-	if err := r.each(r.giveToDebuggers); err != nil {
+	if err := errors.Join(primed(), inStep(all, (*restorer).remember, (*restorer).countUnshared)); err != nil {
 		return external, err
 	}
+	if early && options.Overran != nil {
+		options.Overran(all[0].elapsed())
+	}
+	if options.Rebuilt != nil {
+		return external, options.Rebuilt()
+	}
+	return external, nil
+}
+
+func (all restorers) beginFiles() (files fds.Restorers, err error) {
+	for _, r := range all {
+		r.files = fds.NewRestorer(r.ctx, r.state.Files, r.blobs[:r.state.FileBlobs], r.options.Reader, r.sandbox.init)
+		r.files.OpenMark, r.files.Spare, r.files.Site = r.options.OpenMark, r.passed[spareKey], r.sandbox.site
+		files = append(files, r.files)
+	}
+	return files, files.Begin(all.taskForFiles)
+}
+
+func (all restorers) taskForFiles(container, pid int) fds.Task {
+	if t := all[container].tasks[int32(pid)]; t != nil {
+		return t.forFiles()
+	}
+	return fds.Task{}
+}
+
+// shareCopies gives each init the copied pages that its clones are to share.
+func (all restorers) shareCopies() error {
+	var most uint64
+	for _, r := range all {
+		if err := r.planCopies(r.tasks[initPID].scratch.Addr); err != nil {
+			return err
+		}
+		most += r.mostUnshared()
+	}
+	if tell := all[0].options.Unsharing; most > 0 && tell != nil {
+		tell(most)
+	}
+	if err := inStep(all, func(r *restorer) error { return r.mapTemplates(r.tasks[initPID]) }); err != nil {
+		return fmt.Errorf("memory that processes share: %w", err)
+	}
+	return nil
+}
+
+// lastReaps returns where the steps begin that only reap. Leaders that are dead stand in until then, as a socket may remember them.
+func (r *restorer) lastReaps() int {
+	last := len(r.plan.steps)
+	for last > 0 && r.plan.steps[last-1].kind == reap {
+		last--
+	}
+	return last
+}
+
+// buildLiving makes every process, and leaves the stand-ins alive.
+func (r *restorer) buildLiving() error { return r.buildTree(r.plan.steps[:r.lastReaps()]) }
+
+// settleTree follows the opening of all descriptions.
+func (r *restorer) settleTree() error {
+	if err := r.buildTree(r.plan.steps[r.lastReaps():]); err != nil {
+		return err
+	}
+	if err := r.each(r.endZombie); err != nil {
+		return err
+	}
+	if err := r.each(r.stopJob); err != nil {
+		return err
+	}
+	return r.leaveTableToKeeper()
+}
+
+// tidyInit takes back all that init was given.
+func (r *restorer) tidyInit() error {
+	init := r.tasks[initPID]
 	r.dropTemplates(init.batch)
 	for _, fd := range r.passed {
 		init.batch.Call(unix.SYS_CLOSE, fd)
 	}
-	if err := errors.Join(init.flush(), init.scratch.Remove(init.threads[0]), r.ctx.Err()); err != nil {
-		return external, err
-	}
-	if err := errors.Join(primed(), r.remember(), r.countUnshared()); err != nil {
-		return external, err
-	}
-	if early && r.options.Overran != nil {
-		r.options.Overran(r.elapsed())
-	}
-	if r.options.Rebuilt != nil {
-		return external, r.options.Rebuilt()
-	}
-	return external, nil
+	return errors.Join(init.flush(), init.scratch.Remove(init.threads[0]), r.ctx.Err())
 }
 
 // The keys of restorer.passed that are no blob's number. See also coverNumber.

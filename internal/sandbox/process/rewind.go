@@ -35,7 +35,8 @@ func (r *restorer) elapsed() time.Duration {
 
 // rewindClocks waits for the working set, and takes back the time that the restore has taken so far.
 // Every process must still have one thread, and init's descriptors and capabilities.
-func (r *restorer) rewindClocks(warmed <-chan struct{}) error {
+func (all restorers) rewindClocks(warmed <-chan struct{}) error {
+	r := all[0] // their clocks are the same
 	waited := phase.Enter(r.ctx, phase.Fetch)
 	<-warmed
 	waited()
@@ -48,10 +49,13 @@ func (r *restorer) rewindClocks(warmed <-chan struct{}) error {
 		lostUptime = 0
 	}
 	clocks := offsets{r.clocks.monotonic - int64(lost), r.clocks.boottime - int64(lostUptime)}
-	if err := r.moveClocks(clocks); err != nil {
-		return onHost(fmt.Errorf("putting the clocks back: %w", err))
+	for _, r := range all {
+		if err := r.moveClocks(clocks); err != nil {
+			return onHost(fmt.Errorf("putting the clocks back: %w", err))
+		}
+		r.clocks = clocks
+		r.files.RestartTimers()
 	}
-	r.clocks = clocks
 	if shown := r.sandbox.machine.Load(); shown != nil {
 		rewound := *shown
 		rewound.UptimeOffset -= lostUptime
@@ -60,7 +64,6 @@ func (r *restorer) rewindClocks(warmed <-chan struct{}) error {
 	if r.options.Rewound != nil {
 		r.options.Rewound(lost)
 	}
-	r.files.RestartTimers()
 	return nil
 }
 

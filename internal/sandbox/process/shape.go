@@ -21,15 +21,27 @@ import (
 // the whole saved state, less the few things that this file takes out by name. So a new field can cost trials, and can hide nothing.
 // What a restore works out by itself is not compared but done, for each image. See journal/shapes.md.
 
-// WriteShape adds an image's shape to sum, and returns the files that its restore opens. It fails if the image must be tried itself.
-func WriteShape(ctx context.Context, sum hash.Hash, image *Image, occasion Occasion, reader snapshot.Reader) (map[string]fds.Use, error) {
+// WriteShape adds an image's shape to sum, and returns the files that its restore opens in each container. It fails if the image must be tried itself.
+func WriteShape(ctx context.Context, sum hash.Hash, image *Image, occasion Occasion, reader snapshot.Reader) (opened []map[string]fds.Use, err error) {
 	if len(image.State) == 0 {
-		return map[string]fds.Use{}, nil
+		return nil, nil
 	}
 	plan, err := newPlan(image, occasion)
 	if err != nil {
 		return nil, err
 	}
+	for _, one := range plan.containers {
+		own, err := writeShape(ctx, one, sum, image, reader)
+		if err != nil {
+			return nil, err
+		}
+		opened = append(opened, own)
+	}
+	return opened, nil
+}
+
+// writeShape is for one container, and leaves the plan of no other use.
+func writeShape(ctx context.Context, plan *plan, sum hash.Hash, image *Image, reader snapshot.Reader) (map[string]fds.Use, error) {
 	saved := plan.state
 	if err := checkStubs(ctx, saved, image.Memory, reader); err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
@@ -63,6 +64,7 @@ func ServeTemporaryFill(tid int, ino uint64, original string, data snapshot.Blob
 	var path string
 	if file := s.fileBeingCopied(tid, ino); file != nil {
 		path, _ = os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd()))) // it is only a hint
+		path = s.disk.Load().pathOf(path)
 		_ = file.Close()
 	}
 	switch err := s.fillFor(tid, func(ctx context.Context) error {
@@ -192,7 +194,7 @@ func (s *Sandbox) openInherited(path string, ino uint64) *os.File {
 	}
 	file := os.NewFile(uintptr(fd), path)
 	var st unix.Stat_t
-	if !isOnDisk("/proc/self/fd/"+strconv.Itoa(fd)) || unix.Fstat(fd, &st) != nil || st.Ino == ino || snapshot.TreeInode(st.Ino) != ino {
+	if !fds.IsOnOverlay("/proc/self/fd/"+strconv.Itoa(fd)) || unix.Fstat(fd, &st) != nil || st.Ino == ino || snapshot.TreeInode(st.Ino) != ino {
 		_ = file.Close() // an inherited file's number has high bits
 		return nil
 	}

@@ -247,7 +247,7 @@ func (st *stopper) await(ctx context.Context, threads []*thread) error {
 // interruptLockHolders interrupts, out of their turn, the threads that may be waiting with a lock held: a pipe's in a splice,
 // or a file's in a copy-up that waits at the gate. Whoever needs that lock cannot stop before they do. The child of a vfork must go on.
 func (st *stopper) interruptLockHolders() {
-	pids, _ := childrenOf(st.sandbox.init)
+	pids, _ := st.sandbox.childrenOfInits()
 	for i := 0; i < len(pids); i++ {
 		tids, _ := tracee.ListNumbers(pids[i], "task")
 		for _, tid := range tids {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/forkyard/forkyard/internal/sandbox/pager"
-	"github.com/forkyard/forkyard/internal/sandbox/process/fds"
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
@@ -306,7 +305,7 @@ func (s *store) finish(blobs []snapshot.Blob) ([]snapshot.Blob, error) {
 }
 
 // commit makes this capture the one that the next builds on, and forgets the processes that are gone.
-func (s *store) commit(files *fds.State) {
+func (s *store) commit(containers []*capture) {
 	sandbox := s.sandbox
 	sandbox.mu.Lock()
 	defer sandbox.mu.Unlock()
@@ -321,5 +320,7 @@ func (s *store) commit(files *fds.State) {
 			delete(sandbox.trackers, pid)
 		}
 	}
-	sandbox.lastFiles = files.Watches()
+	for _, c := range containers {
+		c.sandbox.lastFiles = c.state.Files.Watches()
+	}
 }

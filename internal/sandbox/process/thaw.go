@@ -114,7 +114,7 @@ func (s *Sandbox) keepThawed(ctx context.Context) (done func(), ok bool) {
 // interruptAll passes over the threads that are gone or traced. It reports whether none of those could tell a freeze.
 func (st *stopper) interruptAll(ctx context.Context) (caught bool) {
 	caught = true
-	pids, _ := childrenOf(st.sandbox.init)
+	pids, _ := st.sandbox.childrenOfInits()
 	for i := 0; i < len(pids); i++ {
 		tids, _ := tracee.ListNumbers(pids[i], "task")
 		traced := st.refuseTraced(tids) != nil && slices.ContainsFunc(tids, hasExited)

@@ -53,14 +53,14 @@ func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, used, within time.Dura
 	w.clock = w.clock.next()
 	known := w.answers
 	w.answers = map[int]timerAnswer{}
-	var visit func(pid int) (due bool)
-	visit = func(pid int) (due bool) {
+	var visit func(container *Sandbox, pid int) (due bool)
+	visit = func(container *Sandbox, pid int) (due bool) {
 		status, _ := tracee.ReadFields(pid, "status") // one that has ended has no threads either
 		tids, _ := tracee.ListNumbers(pid, "task")
 		for _, tid := range tids {
 			children, _ := childrenOf(tid)
 			for _, child := range children {
-				due = visit(child) || due
+				due = visit(container, child) || due
 			}
 			if own, _ := tracee.ReadFields(tid, "status"); !strings.HasPrefix(own.Get("State"), "S") {
 				continue
@@ -81,13 +81,15 @@ func (w *TimerWatch) Due(ctx context.Context, s *Sandbox, used, within time.Dura
 		}
 		if due {
 			w.soonest = 0
-			sessions = append(sessions, uint32(status.Uint("NSsid", 10)))
+			sessions = append(sessions, container.ownSession(status))
 		}
 		return due
 	}
-	pids, _ := childrenOf(s.init)
-	for _, pid := range pids {
-		visit(pid)
+	for _, container := range s.containers {
+		pids, _ := childrenOf(container.init)
+		for _, pid := range pids {
+			visit(container, pid)
+		}
 	}
 	return sessions
 }

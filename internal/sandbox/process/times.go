@@ -208,10 +208,11 @@ func (r *restorer) coverStats() error {
 }
 
 // CPUBeforeRestore returns the time that a process of the sandbox, and those beneath it, had used when they were captured.
-// Call it just after Restore.
+// It is numbered as a Session is. Call it just after Restore.
 func (s *Sandbox) CPUBeforeRestore(pid int32) (total time.Duration) {
-	for _, c := range s.coverings {
-		if c.used.PID == pid {
+	container := s.containers[pid>>containerShift]
+	for _, c := range container.coverings {
+		if Session(container.index, uint32(c.used.PID)) == uint32(pid) {
 			total = c.used.Times[0] + c.used.Times[1] + c.used.Times[2] + c.used.Times[3]
 			for _, d := range c.used.Descendants {
 				total += d.Times[0] + d.Times[1]

@@ -38,9 +38,6 @@ func waitIn(state, function string) Wait {
 	return Asleep
 }
 
-// SessionOf returns a thread's session as the sandbox numbers it. A command's is its first process's id.
-func SessionOf(status tracee.Fields) uint32 { return uint32(status.Uint("NSsid", 10)) }
-
 // sleepPlaces are parts of the names of the kernel's functions. The first that matches decides.
 var sleepPlaces = []struct {
 	wait  Wait

@@ -4,7 +4,7 @@ package fds
 func (s *State) Askers() map[int32]bool {
 	ends, askers := map[ID]bool{}, map[int32]bool{}
 	for _, end := range s.GetHostEnds() {
-		if tcp := s.Files[end.File-1].GetTcp(); tcp.GetPeer() != 0 && !tcp.SentFin {
+		if tcp := s.Files[end.File-1].GetTcp(); tcp.GetPeer() != 0 && tcp.PeerContainer == nil && !tcp.SentFin {
 			ends[tcp.Peer] = true
 		}
 	}

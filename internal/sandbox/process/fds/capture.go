@@ -21,15 +21,26 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// A Capture collects the State of one frozen sandbox. It is not safe for concurrent use.
+// Captures collect the States of a frozen sandbox's containers. They are not safe for concurrent use.
+type Captures []*Capture
+
+// common is what they share.
+type common struct {
+	containers Captures
+	blobs      []snapshot.Blob
+	// spent counts against maxState, and stale against maxStale.
+	spent, stale int
+}
+
+// A Capture collects the State of one container.
 type Capture struct {
+	*common
 	ctx     context.Context
 	sandbox Sandbox
 	ids     idMap
 	reader  snapshot.Reader
 	sink    pack.Sink
 	state   *State
-	blobs   []snapshot.Blob
 
 	all     []*description
 	byInode map[uint64][]*description // each in the kernel's order, see find
@@ -59,9 +70,7 @@ type Capture struct {
 	initMaps   []tracee.Mapping
 	// unsearched says that a search has had to pass over a directory.
 	unsearched bool
-	// spent counts against maxState, and stale against maxStale.
-	spent, stale int
-	diagFD       int
+	diagFD     int
 }
 
 // A description is an open file description, and one place where it can be reached.
@@ -75,10 +84,18 @@ type description struct {
 
 type inode struct{ dev, ino uint64 }
 
-// NewCapture starts a capture, which writes large contents to sink. The caller must Close it.
-func NewCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, sink pack.Sink) *Capture {
+// NewCaptures starts a capture, which writes large contents to sink. The caller must Close it.
+func NewCaptures(ctx context.Context, containers []Sandbox, reader snapshot.Reader, sink pack.Sink) Captures {
+	shared := new(common)
+	for _, sandbox := range containers {
+		shared.containers = append(shared.containers, shared.newCapture(ctx, sandbox, reader, sink))
+	}
+	return shared.containers
+}
+
+func (shared *common) newCapture(ctx context.Context, sandbox Sandbox, reader snapshot.Reader, sink pack.Sink) *Capture {
 	return &Capture{
-		ctx: ctx, sandbox: sandbox, ids: idMap{pid: sandbox.InitPID}, reader: reader, sink: sink,
+		common: shared, ctx: ctx, sandbox: sandbox, ids: idMap{pid: sandbox.InitPID}, reader: reader, sink: sink,
 		state:    &State{Version: version, Zombies: sandbox.Zombies},
 		byInode:  map[uint64][]*description{},
 		mapped:   map[mappedKey]mappedFile{},
@@ -105,54 +122,79 @@ func (c *Capture) spend(bytes int) error {
 	return cmp.Or(budget.Spend(c.ctx, bytes), c.ctx.Err())
 }
 
-// Close puts back what the Capture has taken, and frees what it holds.
-func (c *Capture) Close() error {
-	err := c.restoreEvents()
-	closeAll(c.owned)
-	c.owned = nil
+// each takes each step in all containers before the next.
+func (cs Captures) each(steps ...func(*Capture) error) error {
+	for _, step := range steps {
+		for _, c := range cs {
+			if err := step(c); err != nil {
+				return c.Blame(err)
+			}
+		}
+	}
+	return nil
+}
+
+// Close puts back what the Captures have taken, and frees what they hold.
+func (cs Captures) Close() (err error) {
+	for _, c := range cs {
+		err = errors.Join(err, c.Blame(c.restoreEvents()))
+		closeAll(c.owned)
+		c.owned = nil
+	}
 	return err
 }
 
 // Begin must come before anything opens the sandbox's files.
-func (c *Capture) Begin() error {
+func (cs Captures) Begin() error {
+	if err := cs.each((*Capture).captureTables, (*Capture).measureEvents); err != nil || len(cs) == 1 {
+		return err
+	}
+	return cs.shareOutHostEnds()
+}
+
+func (c *Capture) captureTables() error {
 	for _, p := range c.sandbox.Processes {
 		if err := c.captureTable(p); err != nil {
 			return blame(p.PID, err)
 		}
 	}
-	return c.measureEvents()
+	return nil
 }
 
-// Finish captures all descriptors. It returns the State and the blobs that it refers to.
-func (c *Capture) Finish() (*State, []snapshot.Blob, error) {
-	if err := c.captureIPC(); err != nil {
-		return nil, nil, err
+// Finish captures all descriptors. It returns the blobs that the States refer to.
+func (cs Captures) Finish() ([]snapshot.Blob, error) {
+	type c = Capture
+	if err := cs.each(
+		(*c).captureIPC, (*c).captureHostEnds, (*c).describeAll,
+		// These need to know every description.
+		(*c).refuseCommon, (*c).checkSize, (*c).captureMemoryDir, (*c).captureDev, (*c).copyUpWritten, (*c).refuseWrittenPrograms,
+		(*c).refuseFullAttributes, (*c).measureRoom, (*c).linkEpolls, (*c).linkUnix, (*c).linkWatches, (*c).checkLate, (*c).refuseSharedQueues,
+	); err != nil {
+		return nil, err
 	}
-	if err := c.captureHostEnds(); err != nil {
-		return nil, nil, err
+	if err := cs.linkTCP(); err != nil {
+		return nil, err
 	}
+	err := cs.each((*c).finishTerminals, (*c).findAdjustments, (*c).refuseHiddenLocks, (*c).recountTimers, (*c).takeEvents)
+	return cs[0].blobs, err
+}
+
+// State is valid after Finish.
+func (c *Capture) State() *State { return c.state }
+
+func (c *Capture) describeAll() error {
 	// The list grows as descriptors are found in flight.
 	for i := 0; i < len(c.all); i++ {
 		if err := c.ctx.Err(); err != nil {
-			return nil, nil, err
+			return err
 		}
 		if d := c.all[i]; d.pid != 0 {
 			if err := cmp.Or(c.describe(d), c.spend(proto.Size(d.file))); err != nil {
-				return nil, nil, d.blame(err)
+				return d.blame(err)
 			}
 		}
 	}
-	// These need to know every description.
-	for _, step := range []func() error{
-		c.checkSize, c.captureMemoryDir, c.captureDev, c.copyUpWritten, c.refuseWrittenPrograms, c.refuseFullAttributes, c.measureRoom,
-		c.linkEpolls, c.linkUnix, c.linkWatches, c.checkLate, c.refuseSharedQueues, c.linkTCP, c.finishTerminals,
-		c.findAdjustments, c.refuseHiddenLocks, c.recountTimers, c.takeEvents,
-	} {
-		if err := step(); err != nil {
-			return nil, nil, err
-		}
-	}
-	return c.state, c.blobs, nil
+	return nil
 }
 
 // checkSize refuses a State whose descriptions would not fit in one table, as restore needs. Init has our limit.

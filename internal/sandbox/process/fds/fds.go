@@ -9,6 +9,8 @@
 //     only borrows descriptors, for a moment, to inspect or fill them.
 //   - A kind that is absent costs nothing.
 //
+// Each container of a sandbox has a State. Captures and Restorers take each step in all of them before the next.
+//
 // A restore has these steps, all on the tracer's thread:
 //
 //	Begin    in init, alone; it opens the files, which init may then Map
@@ -50,13 +52,14 @@ type Process struct {
 	PID     int // inside the sandbox
 }
 
-// A Sandbox is what Capture needs to know of one.
+// A Sandbox is what Capture needs to know of one, or of one of its containers.
 type Sandbox struct {
 	InitPID   int
+	Site      Site
 	Processes []Process
 	Zombies   []int32 // by their pids inside the sandbox
 	// External holds the daemon's ends of pipes and its pty masters, by ids of its choosing. It must not read or
-	// write them during the capture.
+	// write them during the capture. It is the same map for all containers.
 	External map[uint64]*os.File
 	// Previous is the State that was last captured or restored, if any. It only saves searching for paths.
 	Previous *State
@@ -87,6 +90,9 @@ type Error struct {
 	Transient bool
 	// UnlessEnded says that a capture with Sandbox.Ends would succeed.
 	UnlessEnded bool
+	// Container is the index of the one that has the state.
+	Container int
+	placed    bool
 }
 
 func (e *Error) Error() string {

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 var loopback4 = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -56,7 +54,13 @@ func (r *Restorer) sharedPorts() map[binding]int {
 	}
 	counts := map[binding]int{}
 	r.ports = counts
-	for _, file := range r.state.Files {
+	var files []*File
+	for _, other := range r.containers {
+		if other.Site == r.Site {
+			files = append(files, other.state.Files...)
+		}
+	}
+	for _, file := range files {
 		if udp := file.GetUdp(); udp != nil {
 			counts[binding{int(udp.Family), unix.SOCK_DGRAM, parseAddress(udp.Local).Port()}]++
 		} else if tcp := file.GetTcp(); tcp != nil && tcp.Phase <= TCPSocket_LISTENING {
@@ -81,7 +85,7 @@ func (r *Restorer) bindInet(slot, kind int, raw []byte, options []*Option) (undo
 			lent = append(lent, &Option{Level: level, Name: name, Value: ints(0)})
 		}
 	}
-	if !egress.IsLocal(a.Addr()) && !a.Addr().IsUnspecified() {
+	if !r.Site.isOwn(a.Addr()) && !a.Addr().IsUnspecified() {
 		lend(unix.SOL_IP, unix.IP_FREEBIND)
 	}
 	if r.sharedPorts()[binding{int(le.Uint16(raw)), kind, a.Port()}] > 1 {
@@ -89,6 +93,14 @@ func (r *Restorer) bindInet(slot, kind int, raw []byte, options []*Option) (undo
 	}
 	r.call(unix.SYS_BIND, slot, raw, len(raw)).Label("binding to " + a.String())
 	return func() { r.setOptions(slot, lent) }
+}
+
+// takeBackOptions calls what bindInet has returned so far.
+func (r *Restorer) takeBackOptions() {
+	for _, undo := range r.lent {
+		undo()
+	}
+	r.lent = nil
 }
 
 // inetRequest makes a struct inet_diag_req_v2.

@@ -151,13 +151,13 @@ func isOnDisk(path string) bool {
 // inUpperLayer reports whether a file's data is in the upper layer, whose file system alone keeps birth times.
 func inUpperLayer(via string) bool {
 	var st unix.Statx_t
-	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 && isOnOverlay(via)
+	return unix.Statx(unix.AT_FDCWD, via, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0 && IsOnOverlay(via)
 }
 
-// isOnOverlay reports whether a link in /proc leads to the sandbox's disk. The overlay that shows /sys is read-only.
-func isOnOverlay(via string) bool {
+// IsOnOverlay reports whether a link in /proc leads to the sandbox's disk. The overlay that shows /sys has no programs.
+func IsOnOverlay(via string) bool {
 	var fs unix.Statfs_t
-	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&unix.ST_RDONLY == 0
+	return unix.Statfs(via, &fs) == nil && fs.Type == unix.OVERLAYFS_SUPER_MAGIC && fs.Flags&unix.ST_NOEXEC == 0
 }
 
 // isStale reports whether a mapping was made before its file was copied up. Nothing in /proc tells, so it maps

@@ -33,7 +33,7 @@ func (r *Restorer) FixedSize(id ID) (size uint64, fixed bool, err error) {
 	err = borrow(r.initPID, r.FD(id), func(fd int) error {
 		var st unix.Stat_t
 		err := unix.Fstat(fd, &st)
-		size, fixed = uint64(st.Size), isOnOverlay(slotPath(fd)) && !inUpperLayer(slotPath(fd))
+		size, fixed = uint64(st.Size), IsOnOverlay(slotPath(fd)) && !inUpperLayer(slotPath(fd))
 		return err
 	})
 	return size, fixed, err

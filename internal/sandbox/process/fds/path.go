@@ -88,7 +88,7 @@ func (c *Capture) describeLinked(d *description, name, link string) error {
 			err = c.capturePosition(d)
 		}
 	case format == unix.S_IFREG || format == unix.S_IFCHR && unix.Major(st.Rdev) == memoryDevices:
-		if d.file.Position > largestFile && isOnOverlay(via) {
+		if d.file.Position > largestFile && IsOnOverlay(via) {
 			return refuse("%s, at an offset beyond the largest file that the disk can hold", link)
 		}
 		// Only a lease makes a file send signals.
@@ -242,7 +242,7 @@ func (r *Restorer) copyUpSparse(path string) {
 	r.OpenMark = mark
 }
 
-func (r *Restorer) openPaths() {
+func (r *Restorer) copyUpPaths() {
 	for _, file := range r.files {
 		if path := file.GetPath(); path.GetSparse() {
 			r.copyUpSparse(string(path.Name))
@@ -256,9 +256,20 @@ func (r *Restorer) openPaths() {
 			r.call(unix.SYS_CLOSE, r.open(string(path.Name), unix.O_WRONLY).MayFail()).MayFail()
 		}
 	}
+}
+
+// writesFirst reports whether a description may copy up a file that another container is about to open for reading.
+func (r *Restorer) writesFirst(file *File) bool {
+	return len(r.containers) > 1 && file.Flags&unix.O_ACCMODE != unix.O_RDONLY
+}
+
+func (r *Restorer) openWrittenPaths() { r.openSomePaths(true) }
+func (r *Restorer) openPaths()        { r.openSomePaths(false) }
+
+func (r *Restorer) openSomePaths(first bool) {
 	for slot, file := range r.files {
 		path := file.GetPath()
-		if path == nil || file.inProc() {
+		if path == nil || file.inProc() || r.writesFirst(file) != first {
 			continue
 		}
 		r.in(1)

@@ -19,7 +19,7 @@ func (c *Capture) noteProgram(file *File, via string) error {
 	if st.Mode&0o111 == 0 {
 		file.UnrunnableMode = new(st.Mode & 0o7777)
 	}
-	if isOnOverlay(via) {
+	if IsOnOverlay(via) {
 		c.programs[inode{st.Dev, st.Ino}] = file.Holder
 	}
 	return nil

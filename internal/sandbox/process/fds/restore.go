@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ import (
 // headroom is how many low descriptors stay free, for calls that return one.
 const headroom = 8
 
+// Restorers are those of a sandbox's containers, in order.
+type Restorers []*Restorer
+
 // A Restorer makes a State real again. See the package comment for the order of its methods.
 //
 // In the shared table, description id waits in slot base+id, and spare slots follow the last of them.
@@ -25,16 +29,18 @@ type Restorer struct {
 	OpenMark uint64
 	// Spare, unless zero, is init's descriptor of an empty disk. The unlinked files that were inherited go there.
 	Spare int
+	Site  Site
 
-	ctx     context.Context
-	state   *State
-	blobs   []snapshot.Blob
-	reader  snapshot.Reader
-	initPID int
-	ids     idMap
-	init    Task
-	tasks   func(pid int) Task
-	tables  map[int32]*Table
+	containers Restorers
+	ctx        context.Context
+	state      *State
+	blobs      []snapshot.Blob
+	reader     snapshot.Reader
+	initPID    int
+	ids        idMap
+	init       Task
+	tasks      func(pid int) Task
+	tables     map[int32]*Table
 
 	base, top int
 	free      []int // spare slots that were given back
@@ -46,10 +52,11 @@ type Restorer struct {
 	err   error
 
 	ports  map[binding]int
-	routes map[route]bool // of the TCP connections made so far
-	slaves []int          // by terminal
-	last   []func()       // for Finish
-	fills  []fill         // for fillAll
+	routes map[end]bool // of the TCP connections made so far in any container; only the first has it
+	lent   []func()     // for takeBackOptions
+	slaves []int        // by terminal
+	last   []func()     // for Finish
+	fills  []fill       // for fillAll
 
 	attached         attachment // the latest
 	originals        map[originalKey]*Original
@@ -60,17 +67,52 @@ type Restorer struct {
 func NewRestorer(ctx context.Context, state *State, blobs []snapshot.Blob, reader snapshot.Reader, initPID int) *Restorer {
 	r := &Restorer{ctx: ctx, state: state, blobs: blobs, reader: reader, initPID: initPID, ids: idMap{pid: initPID},
 		batch: new(tracee.Batch), tables: map[int32]*Table{}, originals: map[originalKey]*Original{}, sharingListeners: map[uint16]int{}}
+	r.containers = Restorers{r}
 	for _, table := range state.GetTables() {
 		r.tables[table.Pid] = table
 	}
 	return r
 }
 
-// Begin checks the State and makes what must exist before any process does, and the files that can be mapped privately.
-func (r *Restorer) Begin(init Task) error {
-	if err := validate(r.state, len(r.blobs)); err != nil {
-		return err
+// each takes each step in all containers before the next. With only one, the calls of several steps are made at once.
+func (rs Restorers) each(steps ...func(*Restorer)) error {
+	for _, step := range steps {
+		for _, r := range rs {
+			if step(r); len(rs) > 1 && r.flush() != nil {
+				return r.err
+			}
+		}
 	}
+	return rs[0].flush()
+}
+
+// Tasks returns the main thread of a process by its pid in a container, even one that is to be a zombie or to be reaped.
+type Tasks func(container, pid int) Task
+
+// Begin checks the States and makes what must exist before any process does, and the files that can be mapped privately.
+func (rs Restorers) Begin(tasks Tasks) error {
+	var states []*State
+	for _, r := range rs {
+		states = append(states, r.state)
+	}
+	for i, r := range rs {
+		if err := cmp.Or(validate(r.state, len(r.blobs)), validateAcross(r.state, states)); err != nil {
+			return err
+		}
+		r.containers = rs
+		if err := r.begin(tasks(i, 1)); err != nil {
+			return err
+		}
+	}
+	type r = Restorer
+	err := rs.each((*r).fillMemoryDir, (*r).restoreDev, (*r).copyUpPaths, (*r).openWrittenPaths, (*r).openPaths, (*r).openGhosts)
+	if errors.Is(err, unix.ENOSPC) {
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	return err
+}
+
+func (r *Restorer) begin(init Task) error {
 	open, err := tracee.ListNumbers(r.initPID, "fd")
 	if err != nil {
 		return err
@@ -80,18 +122,10 @@ func (r *Restorer) Begin(init Task) error {
 	r.top = r.base + len(r.state.Files) + 1
 	r.growTable()
 	r.openTerminals()
-	// A terminal's ENOSPC is the machine's.
-	if len(r.state.Terminals) > 0 && r.flush() != nil {
-		return r.err
+	if len(r.state.Terminals) > 0 { // a terminal's ENOSPC is the machine's
+		return r.flush()
 	}
-	r.fillMemoryDir()
-	r.restoreDev()
-	r.openPaths()
-	r.openGhosts()
-	if err = r.flush(); errors.Is(err, unix.ENOSPC) {
-		return fmt.Errorf("%w: %w", ErrNoRoom, err)
-	}
-	return err
+	return nil
 }
 
 // growTable makes init's table as large as it will need to be. Growing one that is shared waits for an RCU grace
@@ -120,18 +154,20 @@ func (s *State) slots() int {
 	return n
 }
 
-// Open makes every other description. tasks returns the main thread of a process by its pid in the sandbox, even one
-// that is to be a zombie or to be reaped. All must still have init's root and capabilities, and be in their sessions and groups.
-func (r *Restorer) Open(tasks func(pid int) Task) error {
-	r.tasks = tasks
-	for _, step := range []func(){
-		r.openProc, r.openPipes, r.openEvents, r.openPidfds, r.restoreIPC, r.openNetlink, r.openUDP,
-		r.openTCP, r.openUnix, r.setFlags, r.lockInFlight, r.fillEpolls, r.settleTerminals,
-	} {
-		step()
+// Open makes every other description. All tasks must still have init's root and capabilities, and be in their sessions and groups.
+func (rs Restorers) Open(tasks Tasks) error {
+	for i, r := range rs {
+		r.tasks = func(pid int) Task { return tasks(i, pid) }
 	}
-	return r.flush()
+	return rs.each(openSteps...)
 }
+
+var openSteps = slices.Concat([]func(*Restorer){
+	(*Restorer).openProc, (*Restorer).openPipes, (*Restorer).openEvents, (*Restorer).openPidfds, (*Restorer).restoreIPC,
+	(*Restorer).openNetlink, (*Restorer).openRefusedUDP, (*Restorer).openUDP,
+}, tcpSteps, []func(*Restorer){
+	(*Restorer).openUnix, (*Restorer).setFlags, (*Restorer).lockInFlight, (*Restorer).fillEpolls, (*Restorer).settleTerminals,
+})
 
 // FD returns the descriptor, in the shared table, for an ID that Capture.Link or Capture.Mapping gave.
 func (r *Restorer) FD(id ID) int {
@@ -188,16 +224,27 @@ func (d *Descriptor) flags() int {
 	return 0
 }
 
-// Finish completes the restore, leaves init's table as it was, and returns the daemon's ends by id.
-func (r *Restorer) Finish() (map[uint64]*os.File, error) {
-	r.openLate()
-	r.breakLeases()
+// Finish completes the restore, leaves each init's table as it was, and returns the daemon's ends by id.
+func (rs Restorers) Finish() (map[uint64]*os.File, error) {
+	ends := map[uint64]*os.File{}
+	type r = Restorer
+	if err := rs.each((*r).openLate, (*r).breakLeases, (*r).takeLastSteps, (*r).addWatches, (*r).setOwners, func(r *Restorer) { r.handOver(ends) }); err != nil {
+		for _, end := range ends {
+			end.Close()
+		}
+		return nil, err
+	}
+	return ends, nil
+}
+
+func (r *Restorer) takeLastSteps() {
 	for _, step := range r.last {
 		step()
 	}
-	r.addWatches()
-	r.setOwners()
-	ends := map[uint64]*os.File{}
+}
+
+// handOver adds the daemon's ends to ends, and closes every slot.
+func (r *Restorer) handOver(ends map[uint64]*os.File) {
 	for _, end := range r.state.HostEnds {
 		r.do(func() error {
 			fd, err := tracee.BorrowFD(r.initPID, r.FD(end.File))
@@ -209,13 +256,6 @@ func (r *Restorer) Finish() (map[uint64]*os.File, error) {
 	}
 	r.in(1)
 	r.call(unix.SYS_CLOSE_RANGE, r.base+1, r.top, 0)
-	if err := r.flush(); err != nil {
-		for _, end := range ends {
-			end.Close()
-		}
-		return nil, err
-	}
-	return ends, nil
 }
 
 func (r *Restorer) file(id ID) *File { return r.state.Files[id-1] }

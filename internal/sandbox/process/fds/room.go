@@ -28,7 +28,13 @@ type Room struct {
 const blockSize = 4096
 
 // Room is valid after Finish.
-func (c *Capture) Room() Room { return c.room }
+func (cs Captures) Room() (room Room) {
+	for _, c := range cs {
+		room.Own, room.Holes, room.Inherited = room.Own+c.room.Own, room.Holes+c.room.Holes, room.Inherited+c.room.Inherited
+		room.Free, room.HighestUnlinked = c.room.Free, max(room.HighestUnlinked, c.room.HighestUnlinked)
+	}
+	return room
+}
 
 func (c *Capture) measureRoom() error {
 	root, err := c.openInside("/", unix.O_PATH)

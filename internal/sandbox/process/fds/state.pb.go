@@ -2607,14 +2607,16 @@ func (x *UnixSocket) GetLinks() [][]byte {
 }
 
 type TCPSocket struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Family  int32                  `protobuf:"varint,1,opt,name=family,proto3" json:"family,omitempty"`
-	Phase   TCPSocket_Phase        `protobuf:"varint,2,opt,name=phase,proto3,enum=forkyard.fds.TCPSocket_Phase" json:"phase,omitempty"`
-	Local   []byte                 `protobuf:"bytes,3,opt,name=local,proto3" json:"local,omitempty"` // sockaddrs
-	Remote  []byte                 `protobuf:"bytes,4,opt,name=remote,proto3" json:"remote,omitempty"`
-	Peer    uint32                 `protobuf:"varint,5,opt,name=peer,proto3" json:"peer,omitempty"` // 0 if the peer has closed
-	Backlog uint32                 `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	SentFin bool                   `protobuf:"varint,7,opt,name=sent_fin,json=sentFin,proto3" json:"sent_fin,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Family int32                  `protobuf:"varint,1,opt,name=family,proto3" json:"family,omitempty"`
+	Phase  TCPSocket_Phase        `protobuf:"varint,2,opt,name=phase,proto3,enum=forkyard.fds.TCPSocket_Phase" json:"phase,omitempty"`
+	Local  []byte                 `protobuf:"bytes,3,opt,name=local,proto3" json:"local,omitempty"` // sockaddrs
+	Remote []byte                 `protobuf:"bytes,4,opt,name=remote,proto3" json:"remote,omitempty"`
+	Peer   uint32                 `protobuf:"varint,5,opt,name=peer,proto3" json:"peer,omitempty"` // 0 if the peer has closed
+	// From level 4: the container whose State has the peer, if that is another.
+	PeerContainer *uint32 `protobuf:"varint,15,opt,name=peer_container,json=peerContainer,proto3,oneof" json:"peer_container,omitempty"`
+	Backlog       uint32  `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	SentFin       bool    `protobuf:"varint,7,opt,name=sent_fin,json=sentFin,proto3" json:"sent_fin,omitempty"`
 	// What it has yet to read, of which the last in_transit bytes were still with the sender.
 	UnreadBlob    uint32 `protobuf:"varint,8,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
 	InTransit     uint64 `protobuf:"varint,11,opt,name=in_transit,json=inTransit,proto3" json:"in_transit,omitempty"`
@@ -2693,6 +2695,13 @@ func (x *TCPSocket) GetRemote() []byte {
 func (x *TCPSocket) GetPeer() uint32 {
 	if x != nil {
 		return x.Peer
+	}
+	return 0
+}
+
+func (x *TCPSocket) GetPeerContainer() uint32 {
+	if x != nil && x.PeerContainer != nil {
+		return *x.PeerContainer
 	}
 	return 0
 }
@@ -3438,17 +3447,18 @@ func (x *Inotify_Event) GetName() []byte {
 }
 
 type TCPSocket_Pending struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        uint32                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"` // 0 if the client has closed
-	Local         []byte                 `protobuf:"bytes,2,opt,name=local,proto3" json:"local,omitempty"`
-	Remote        []byte                 `protobuf:"bytes,3,opt,name=remote,proto3" json:"remote,omitempty"`
-	UnreadBlob    uint32                 `protobuf:"varint,4,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
-	Finished      bool                   `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`                     // the client has sent its FIN
-	Aborted       bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`                       // the client has closed with a reset
-	Inherited     []*Option              `protobuf:"bytes,56,rep,name=inherited,proto3" json:"inherited,omitempty"`                   // the listener's options when it came, where they have changed since
-	UrgentEnd     uint64                 `protobuf:"varint,75,opt,name=urgent_end,json=urgentEnd,proto3" json:"urgent_end,omitempty"` // unless zero, the byte before this offset in what is unread is urgent
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Client          uint32                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`                                                // 0 if the client has closed
+	ClientContainer *uint32                `protobuf:"varint,7,opt,name=client_container,json=clientContainer,proto3,oneof" json:"client_container,omitempty"` // as peer_container
+	Local           []byte                 `protobuf:"bytes,2,opt,name=local,proto3" json:"local,omitempty"`
+	Remote          []byte                 `protobuf:"bytes,3,opt,name=remote,proto3" json:"remote,omitempty"`
+	UnreadBlob      uint32                 `protobuf:"varint,4,opt,name=unread_blob,json=unreadBlob,proto3" json:"unread_blob,omitempty"`
+	Finished        bool                   `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`                     // the client has sent its FIN
+	Aborted         bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`                       // the client has closed with a reset
+	Inherited       []*Option              `protobuf:"bytes,56,rep,name=inherited,proto3" json:"inherited,omitempty"`                   // the listener's options when it came, where they have changed since
+	UrgentEnd       uint64                 `protobuf:"varint,75,opt,name=urgent_end,json=urgentEnd,proto3" json:"urgent_end,omitempty"` // unless zero, the byte before this offset in what is unread is urgent
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TCPSocket_Pending) Reset() {
@@ -3484,6 +3494,13 @@ func (*TCPSocket_Pending) Descriptor() ([]byte, []int) {
 func (x *TCPSocket_Pending) GetClient() uint32 {
 	if x != nil {
 		return x.Client
+	}
+	return 0
+}
+
+func (x *TCPSocket_Pending) GetClientContainer() uint32 {
+	if x != nil && x.ClientContainer != nil {
+		return *x.ClientContainer
 	}
 	return 0
 }
@@ -3898,13 +3915,14 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
 	"\tCONNECTED\x10\x02\x12\v\n" +
-	"\aPENDING\x10\x03\"\xf3\x06\n" +
+	"\aPENDING\x10\x03\"\xf7\a\n" +
 	"\tTCPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.forkyard.fds.TCPSocket.PhaseR\x05phase\x12\x14\n" +
 	"\x05local\x18\x03 \x01(\fR\x05local\x12\x16\n" +
 	"\x06remote\x18\x04 \x01(\fR\x06remote\x12\x12\n" +
-	"\x04peer\x18\x05 \x01(\rR\x04peer\x12\x18\n" +
+	"\x04peer\x18\x05 \x01(\rR\x04peer\x12*\n" +
+	"\x0epeer_container\x18\x0f \x01(\rH\x00R\rpeerContainer\x88\x01\x01\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\rR\abacklog\x12\x19\n" +
 	"\bsent_fin\x18\a \x01(\bR\asentFin\x12\x1f\n" +
 	"\vunread_blob\x18\b \x01(\rR\n" +
@@ -3919,9 +3937,10 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\aoptions\x18\n" +
 	" \x03(\v2\x14.forkyard.fds.OptionR\aoptions\x12\x1a\n" +
 	"\breported\x18\x19 \x01(\bR\breported\x12\x14\n" +
-	"\x05bound\x18K \x01(\bR\x05bound\x1a\xf9\x01\n" +
+	"\x05bound\x18K \x01(\bR\x05bound\x1a\xbe\x02\n" +
 	"\aPending\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\rR\x06client\x12\x14\n" +
+	"\x06client\x18\x01 \x01(\rR\x06client\x12.\n" +
+	"\x10client_container\x18\a \x01(\rH\x00R\x0fclientContainer\x88\x01\x01\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\fR\x05local\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\fR\x06remote\x12\x1f\n" +
 	"\vunread_blob\x18\x04 \x01(\rR\n" +
@@ -3930,7 +3949,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x122\n" +
 	"\tinherited\x188 \x03(\v2\x14.forkyard.fds.OptionR\tinherited\x12\x1d\n" +
 	"\n" +
-	"urgent_end\x18K \x01(\x04R\turgentEnd\"d\n" +
+	"urgent_end\x18K \x01(\x04R\turgentEndB\x13\n" +
+	"\x11_client_container\"d\n" +
 	"\x05Phase\x12\b\n" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
@@ -3939,7 +3959,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x05RESET\x10\x04\x12\x0e\n" +
 	"\n" +
 	"CONNECTING\x10\x05\x12\v\n" +
-	"\aREFUSED\x10\x06\"\xff\x01\n" +
+	"\aREFUSED\x10\x06B\x11\n" +
+	"\x0f_peer_container\"\xff\x01\n" +
 	"\tUDPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\fR\x05local\x12\x16\n" +
@@ -4133,6 +4154,8 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 		(*File_Namespace)(nil),
 		(*File_Gone)(nil),
 	}
+	file_internal_sandbox_process_fds_state_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_sandbox_process_fds_state_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

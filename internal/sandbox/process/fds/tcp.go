@@ -1,6 +1,7 @@
 package fds
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Both ends of a loopback connection are ours, and programs cannot see sequence numbers, windows or timers. So a
+// Both ends of a connection within a sandbox are ours, and programs cannot see sequence numbers, windows or timers. So a
 // connection is captured as its addresses, the bytes that each side has yet to read, and who has sent a FIN.
 
 // The values of TCP_REPAIR_QUEUE.
@@ -24,8 +25,9 @@ func (r route) reverse() route { return route{r.remote, r.local} }
 type tcpSocket struct {
 	*TCPSocket
 	*description
-	route   route
-	waiting int // connections in a listener's queue
+	container *Capture
+	route     route
+	waiting   int // connections in a listener's queue
 	// lastHeard is about when a connection last got anything.
 	lastHeard time.Time
 }
@@ -52,7 +54,7 @@ func hasSentFin(state uint8) bool {
 }
 
 func (c *Capture) captureTCP(d *description, fd int, k socketKind) (err error) {
-	s := &tcpSocket{description: d, TCPSocket: &TCPSocket{Family: int32(k.family), Local: sockname(unix.SYS_GETSOCKNAME, fd)}}
+	s := &tcpSocket{description: d, container: c, TCPSocket: &TCPSocket{Family: int32(k.family), Local: sockname(unix.SYS_GETSOCKNAME, fd)}}
 	d.file.Kind, c.tcp = &File_Tcp{s.TCPSocket}, append(c.tcp, s)
 	if s.Options, err = captureOptions(fd, k); err != nil {
 		return err
@@ -151,17 +153,30 @@ func (c *Capture) holdsPort(s *tcpSocket) bool {
 	return sockcall(unix.SYS_BIND, fd, s.Local) != nil
 }
 
+func (s *tcpSocket) blame(err error) error { return s.container.Blame(s.description.blame(err)) }
+
+// allTCP yields the sockets of every container.
+func (cs Captures) allTCP(yield func(*tcpSocket) bool) {
+	for _, c := range cs {
+		for _, s := range c.tcp {
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}
+
 // linkTCP pairs the sockets and saves what they have yet to read.
-func (c *Capture) linkTCP() error {
-	byRoute := map[route]*tcpSocket{}
-	for _, s := range c.tcp {
+func (cs Captures) linkTCP() error {
+	byEnd := map[end]*tcpSocket{}
+	for s := range cs.allTCP {
 		if s.Phase != TCPSocket_CONNECTED {
 			continue
 		}
 		// One that has run its course no longer owns its addresses.
 		err := s.borrow(func(fd int) error {
 			if tcpInfo(fd).State != unix.BPF_TCP_CLOSE {
-				byRoute[s.route] = s
+				byEnd[s.container.endOf(s.route)] = s
 			}
 			return nil
 		})
@@ -169,16 +184,17 @@ func (c *Capture) linkTCP() error {
 			return err
 		}
 	}
-	if err := c.captureQueues(byRoute); err != nil {
+	if err := cs.captureQueues(byEnd); err != nil {
 		return err
 	}
-	for _, s := range c.tcp {
+	for s := range cs.allTCP {
 		if s.Phase != TCPSocket_CONNECTED && s.Phase != TCPSocket_RESET {
 			continue
 		}
+		c := s.container
 		var peer *tcpSocket
-		if byRoute[s.route] == s {
-			peer = byRoute[s.route.reverse()]
+		if byEnd[c.endOf(s.route)] == s {
+			peer = byEnd[c.endOf(s.route.reverse())]
 		}
 		if err := s.borrow(func(fd int) error { return c.captureUnread(s, fd, peer) }); err != nil {
 			return s.blame(err)
@@ -189,7 +205,7 @@ func (c *Capture) linkTCP() error {
 
 func (c *Capture) captureUnread(s *tcpSocket, fd int, peer *tcpSocket) (err error) {
 	if peer != nil {
-		s.Peer = peer.id
+		s.Peer, s.PeerContainer = peer.id, c.referenceTo(peer.container)
 	} else if s.Phase == TCPSocket_CONNECTED {
 		if err := c.settleLoner(s, fd); err != nil || s.Phase == TCPSocket_PENDING {
 			return err
@@ -276,7 +292,7 @@ func parseTCPEntry(p []byte) *tcpEntry {
 }
 
 func (c *Capture) findTCP(r route) (*tcpEntry, error) {
-	answers, err := c.diagnose(inetRequest(familyOf(r.local), unix.IPPROTO_TCP, ^uint32(0), r), false)
+	answers, err := cmp.Or(c.hostOf(r.local.Addr()), c).diagnose(inetRequest(familyOf(r.local), unix.IPPROTO_TCP, ^uint32(0), r), false)
 	if errors.Is(err, unix.ENOENT) {
 		return nil, nil
 	} else if err != nil {

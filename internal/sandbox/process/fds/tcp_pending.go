@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 // What was sent on a connection that is not yet accepted can be read only by accepting it. So capture accepts, and
@@ -20,12 +18,13 @@ import (
 
 // captureQueues saves the queue of every listener. Clients that found theirs full try again on timers of the kernel's, and
 // must not take the places that are empty meanwhile.
-func (c *Capture) captureQueues(byRoute map[route]*tcpSocket) (err error) {
-	if !slices.ContainsFunc(c.tcp, func(s *tcpSocket) bool { return s.waiting > 0 }) {
+func (cs Captures) captureQueues(byEnd map[end]*tcpSocket) (err error) {
+	sockets := slices.Collect(cs.allTCP)
+	if !slices.ContainsFunc(sockets, func(s *tcpSocket) bool { return s.waiting > 0 }) {
 		return nil
 	}
-	for _, s := range c.tcp {
-		if s.Phase != TCPSocket_CONNECTING || !egress.IsLocal(s.route.remote.Addr()) {
+	for _, s := range sockets {
+		if s.Phase != TCPSocket_CONNECTING || s.container.hostOf(s.route.remote.Addr()) == nil {
 			continue
 		}
 		var undo func(int) error
@@ -34,12 +33,12 @@ func (c *Capture) captureQueues(byRoute map[route]*tcpSocket) (err error) {
 		}
 		defer func() { err = errors.Join(err, s.borrow(undo)) }()
 	}
-	for _, s := range c.tcp {
+	for _, s := range sockets {
 		if s.waiting == 0 {
 			continue
 		}
 		if err := s.borrow(func(fd int) error {
-			return steerTo(fd, func() error { return c.capturePending(s, fd, byRoute) })
+			return steerTo(fd, func() error { return s.container.capturePending(s, fd, byEnd) })
 		}); err != nil {
 			return s.blame(err)
 		}
@@ -49,9 +48,10 @@ func (c *Capture) captureQueues(byRoute map[route]*tcpSocket) (err error) {
 
 // listenerAt returns a socket that listens on an address, if any does.
 func (c *Capture) listenerAt(address netip.AddrPort) (found *tcpSocket) {
-	for _, s := range c.tcp {
+	host := c.hostOf(address.Addr())
+	for s := range c.containers.allTCP {
 		switch at := s.route.local; {
-		case s.Phase != TCPSocket_LISTENING || at.Port() != address.Port() || !egress.IsLocal(address.Addr()):
+		case s.Phase != TCPSocket_LISTENING || at.Port() != address.Port() || host == nil || host.site() != s.container.site():
 		case at == address:
 			return s
 		case at.Addr().IsUnspecified() && (at.Addr().Is4() == address.Addr().Is4() || found == nil && at.Addr().Is6()):
@@ -71,7 +71,7 @@ func (c *Capture) captureHalfOpen(listener, client *tcpSocket, fd int) error {
 	if tcpInfo(fd).Bytes_acked > 1 {
 		return notNow("a TCP connection that has only just been made")
 	}
-	p := &TCPSocket_Pending{Client: client.id, Local: client.Remote, Remote: client.Local, Finished: client.SentFin}
+	p := &TCPSocket_Pending{Client: client.id, ClientContainer: listener.container.referenceTo(c), Local: client.Remote, Remote: client.Local, Finished: client.SentFin}
 	client.Phase, listener.Pending = TCPSocket_PENDING, append(listener.Pending, p)
 	client.lastHeard = time.Now() // the one side or the other is sending again and again
 	p.UnreadBlob, err = c.saveBytes(data)
@@ -79,8 +79,8 @@ func (c *Capture) captureHalfOpen(listener, client *tcpSocket, fd int) error {
 }
 
 // capturePending saves the queue of a listener. Connections from outside are left alone, and do not come back.
-func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSocket) error {
-	inside, err := c.pendingAreInside(s, byRoute)
+func (c *Capture) capturePending(s *tcpSocket, fd int, byEnd map[end]*tcpSocket) error {
+	inside, err := c.pendingAreInside(s, byEnd)
 	if err != nil || !inside {
 		return err
 	}
@@ -104,10 +104,10 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 				p.Remote, p.Aborted = lastPeer(accepted, len(p.Local)), true
 			}
 			// What was reset from outside cannot be made again.
-			if way := p.route(); !p.Aborted || egress.IsLocal(way.local.Addr()) && egress.IsLocal(way.remote.Addr()) {
+			if way := p.route(); !p.Aborted || c.hostOf(way.local.Addr()) != nil && c.site().isOwn(way.remote.Addr()) {
 				t := taken{pending: p}
 				if !p.Aborted { // or its route may be another's by now
-					t.client = byRoute[way]
+					t.client = byEnd[c.endOf(way)]
 				}
 				p.Inherited = inheritedOptions(accepted, fd, s.Family)
 				t.data, err = takePending(p, accepted, t.client)
@@ -128,9 +128,9 @@ func (c *Capture) capturePending(s *tcpSocket, fd int, byRoute map[route]*tcpSoc
 			if t.pending.Aborted {
 				c.avoidTakenRoute(t.pending, s.Family)
 			}
-			err = errors.Join(err, t.pending.redialClosed(c.sandbox.InitPID, t.data))
+			err = errors.Join(err, t.pending.redialClosed(cmp.Or(c.hostOf(t.pending.route().local.Addr()), c).sandbox.InitPID, t.data))
 		} else {
-			t.client.Phase, t.pending.Client = TCPSocket_PENDING, t.client.id
+			t.client.Phase, t.pending.Client, t.pending.ClientContainer = TCPSocket_PENDING, t.client.id, c.referenceTo(t.client.container)
 			err = errors.Join(err, t.client.borrow(func(fd int) error {
 				if err := nonblocking(fd, func() error { return t.pending.redial(fd, t.client.Family, t.data) }); err != nil || !t.client.ReadShut {
 					return err
@@ -243,7 +243,7 @@ func (p *TCPSocket_Pending) route() route {
 	return route{parseAddress(p.Remote), parseAddress(p.Local)}
 }
 
-func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (bool, error) {
+func (c *Capture) pendingAreInside(s *tcpSocket, byEnd map[end]*tcpSocket) (bool, error) {
 	const states = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT
 	answers, err := c.diagnose(inetRequest(s.Family, unix.IPPROTO_TCP, states, route{local: s.route.local}), true)
 	if err != nil {
@@ -255,7 +255,7 @@ func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (
 		if entry.held || entry.route.local.Port() != s.route.local.Port() {
 			continue
 		}
-		if byRoute[entry.route.reverse()] != nil {
+		if byEnd[c.endOf(entry.route.reverse())] != nil {
 			inside++
 			continue
 		}
@@ -263,7 +263,7 @@ func (c *Capture) pendingAreInside(s *tcpSocket, byRoute map[route]*tcpSocket) (
 		if err != nil {
 			return false, err
 		}
-		if egress.IsLocal(entry.route.remote.Addr()) && (client == nil || !client.held) {
+		if c.hostOf(entry.route.remote.Addr()) != nil && (client == nil || !client.held) {
 			inside++ // and closed
 		} else {
 			outside++
@@ -369,10 +369,13 @@ func (r *Restorer) restorePending(p *TCPSocket_Pending) {
 		r.claim(p.route())
 	}
 	if p.Client == 0 {
-		r.do(func() error { return p.redialClosed(r.initPID, data) })
+		r.do(func() error { return p.redialClosed(cmp.Or(r.hostOf(p.route().local.Addr()), r).initPID, data) })
 		return
 	}
-	r.borrow(r.FD(p.Client), func(fd int) error { return p.redial(fd, r.file(p.Client).GetTcp().Family, data) })
+	client := r.referredTo(p.ClientContainer)
+	r.do(func() error {
+		return borrow(client.initPID, client.FD(p.Client), func(fd int) error { return p.redial(fd, client.file(p.Client).GetTcp().Family, data) })
+	})
 }
 
 // steerTo has the connections that f makes go to a listener, and not to others that share its port. The kernel prefers

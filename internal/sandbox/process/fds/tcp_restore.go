@@ -10,20 +10,24 @@ import (
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
-func (r *Restorer) openTCP() {
-	each := func(f func(slot int, s *TCPSocket), phases ...TCPSocket_Phase) {
-		for slot, file := range r.files {
-			for _, phase := range phases {
-				if s := file.GetTcp(); s != nil && s.Phase == phase {
-					f(slot, s)
-				}
-			}
+// tcpSteps make the TCP sockets. The two ends of a connection may be in different containers, so each step must be over in all before the next.
+var tcpSteps = []func(*Restorer){
+	(*Restorer).makeTCP, (*Restorer).refuseTCP, (*Restorer).bindTCP, (*Restorer).listenTCP, (*Restorer).queueTCP, (*Restorer).takeBackOptions,
+	// Those that have a peer come first, as they have the better right to their addresses.
+	func(r *Restorer) { r.reconnectAll(true) }, func(r *Restorer) { r.reconnectAll(false) }, (*Restorer).settleTCP,
+}
+
+func (r *Restorer) eachTCP(f func(slot int, s *TCPSocket), phases ...TCPSocket_Phase) {
+	for slot, file := range r.files {
+		if s := file.GetTcp(); s != nil && slices.Contains(phases, s.Phase) {
+			f(slot, s)
 		}
 	}
+}
+
+func (r *Restorer) makeTCP() {
 	for slot, file := range r.files {
 		if s := file.GetTcp(); s != nil {
 			r.keep(r.socket(s.Family, unix.SOCK_STREAM, 0), slot)
@@ -33,10 +37,13 @@ func (r *Restorer) openTCP() {
 			}
 		}
 	}
-	// Nothing listens yet.
-	each(func(slot int, s *TCPSocket) {
+}
+
+// refuseTCP comes while nothing listens.
+func (r *Restorer) refuseTCP() {
+	r.eachTCP(func(slot int, s *TCPSocket) {
 		host := parseAddress(s.Remote).Addr()
-		if !egress.IsLocal(host) {
+		if r.hostOf(host) == nil {
 			host = loopback4
 		}
 		nowhere := rawAddress(s.Family, netip.AddrPortFrom(host, 1))
@@ -45,18 +52,26 @@ func (r *Restorer) openTCP() {
 			r.borrow(slot, takeError)
 		}
 	}, TCPSocket_REFUSED)
-	// Sockets can share a port only until one of them listens. Those in repair mode can at any time.
-	var undo []func()
-	each(func(slot int, s *TCPSocket) {
-		undo = append(undo, r.bindInet(slot, unix.SOCK_STREAM, s.Local, s.Options))
+}
+
+// bindTCP comes next, as sockets can share a port only until one of them listens. Those in repair mode can at any time.
+func (r *Restorer) bindTCP() {
+	r.eachTCP(func(slot int, s *TCPSocket) {
+		r.lent = append(r.lent, r.bindInet(slot, unix.SOCK_STREAM, s.Local, s.Options))
 	}, TCPSocket_IDLE, TCPSocket_LISTENING)
-	each(func(slot int, s *TCPSocket) {
+}
+
+func (r *Restorer) listenTCP() {
+	r.eachTCP(func(slot int, s *TCPSocket) {
 		r.call(unix.SYS_LISTEN, slot, int(s.Backlog)+len(s.Pending)).Label("listening on " + parseAddress(s.Local).String())
 		if slices.ContainsFunc(s.Options, func(o *Option) bool { return o.Level == unix.SOL_SOCKET && o.Name == unix.SO_REUSEPORT }) {
 			r.sharingListeners[parseAddress(s.Local).Port()] = slot
 		}
 	}, TCPSocket_LISTENING)
-	each(func(slot int, s *TCPSocket) {
+}
+
+func (r *Restorer) queueTCP() {
+	r.eachTCP(func(slot int, s *TCPSocket) {
 		if len(s.Pending) > 0 {
 			r.borrow(slot, func(fd int) error {
 				return steerTo(fd, func() error {
@@ -71,24 +86,24 @@ func (r *Restorer) openTCP() {
 			r.call(unix.SYS_LISTEN, slot, s.Backlog)
 		}
 	}, TCPSocket_LISTENING)
-	for _, f := range undo {
-		f()
-	}
-	// Those that have a peer come first, as they have the better right to their addresses.
-	for _, paired := range []bool{true, false} {
-		each(func(slot int, s *TCPSocket) {
-			if paired == (s.Peer != 0) {
-				r.reconnect(slot, s)
-			}
-		}, TCPSocket_CONNECTED, TCPSocket_RESET)
-	}
-	each(func(slot int, s *TCPSocket) {
+}
+
+func (r *Restorer) reconnectAll(paired bool) {
+	r.eachTCP(func(slot int, s *TCPSocket) {
+		if paired == (s.Peer != 0) {
+			r.reconnect(slot, s)
+		}
+	}, TCPSocket_CONNECTED, TCPSocket_RESET)
+}
+
+func (r *Restorer) settleTCP() {
+	r.eachTCP(func(slot int, s *TCPSocket) {
 		r.borrow(slot, func(fd int) error {
 			return inRepair(fd, func() error { return sockcall(unix.SYS_BIND, fd, s.Local) })
 		})
 		r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)).MayFail() // it is in progress
 	}, TCPSocket_CONNECTING)
-	each(func(slot int, s *TCPSocket) {
+	r.eachTCP(func(slot int, s *TCPSocket) {
 		if s.Bound {
 			r.borrow(slot, func(fd int) error {
 				await(func() bool { return tcpInfo(fd).State == unix.BPF_TCP_CLOSE })
@@ -96,12 +111,12 @@ func (r *Restorer) openTCP() {
 			})
 		}
 	}, TCPSocket_REFUSED)
-	each(func(slot int, s *TCPSocket) {
+	r.eachTCP(func(slot int, s *TCPSocket) {
 		if s.ReadShut {
 			r.shutdown(slot, shutReceive)
 		}
 	}, TCPSocket_CONNECTED, TCPSocket_PENDING)
-	each(func(slot int, s *TCPSocket) {
+	r.eachTCP(func(slot int, s *TCPSocket) {
 		for _, o := range s.Options {
 			// Too late for a socket that is connected, and by then they have no more effect.
 			if late := o.Level == unix.SOL_IPV6 && o.Name == unix.IPV6_V6ONLY || o.Level == unix.SOL_TCP && o.Name == unix.TCP_FASTOPEN; !late {
@@ -135,36 +150,38 @@ var sharesPort = []*Option{
 // A tcpEnd is one end of a connection that is being made again.
 type tcpEnd struct {
 	*TCPSocket
-	fd     int
-	unread []byte
+	container *Restorer
+	fd        int
+	unread    []byte
 }
 
 // reconnect restores a connection, with a stand-in for the other end if no process held it.
 func (r *Restorer) reconnect(slot int, s *TCPSocket) {
-	if s.Peer != 0 && r.FD(s.Peer) < slot {
+	peer := r.referredTo(s.PeerContainer)
+	if s.Peer != 0 && cmp.Or(slices.Index(r.containers, peer)-slices.Index(r.containers, r), peer.FD(s.Peer)-slot) < 0 {
 		return // done from the other end
 	}
 	r.borrow(slot, func(fd int) error {
 		way := route{parseAddress(s.Local), parseAddress(s.Remote)}
-		if !egress.IsLocal(way.local.Addr()) || !egress.IsLocal(way.remote.Addr()) || way.local.Port() == 0 {
+		if !r.Site.isOwn(way.local.Addr()) || r.hostOf(way.remote.Addr()) == nil || way.local.Port() == 0 {
 			way = standInRoute(way, slot)
 		}
 		// Only a connection that has ended can find them taken, and getpeername no longer shows its peer's port.
 		for port := uint16(math.MaxUint16); !r.claim(way) && port > 0; port-- {
 			way.remote = netip.AddrPortFrom(way.remote.Addr(), port)
 		}
-		a := &tcpEnd{TCPSocket: s, fd: fd}
+		a := &tcpEnd{TCPSocket: s, container: r, fd: fd}
 		if s.Peer != 0 {
-			return borrow(r.initPID, r.FD(s.Peer), func(other int) error {
-				return r.join(a, &tcpEnd{TCPSocket: r.file(s.Peer).GetTcp(), fd: other}, way)
+			return borrow(peer.initPID, peer.FD(s.Peer), func(other int) error {
+				return r.join(a, &tcpEnd{TCPSocket: peer.file(s.Peer).GetTcp(), container: peer, fd: other}, way)
 			})
 		}
-		family := familyOf(way.remote)
-		other, err := socketIn(r.initPID, int(family), unix.SOCK_STREAM, 0)
+		family, host := familyOf(way.remote), r.hostOf(way.remote.Addr())
+		other, err := socketIn(host.initPID, int(family), unix.SOCK_STREAM, 0)
 		if err != nil {
 			return err
 		}
-		standIn := &tcpEnd{TCPSocket: &TCPSocket{Family: family, Options: sharesPort, SentFin: s.Phase != TCPSocket_RESET || s.ReadShut}, fd: other}
+		standIn := &tcpEnd{TCPSocket: &TCPSocket{Family: family, Options: sharesPort, SentFin: s.Phase != TCPSocket_RESET || s.ReadShut}, container: host, fd: other}
 		switch {
 		case s.Phase == TCPSocket_RESET:
 			defer abort(other)
@@ -191,11 +208,12 @@ func takeError(fd int) error {
 
 // claim reports whether a route was still free.
 func (r *Restorer) claim(way route) bool {
-	if r.routes == nil {
-		r.routes = map[route]bool{}
+	first := r.containers[0]
+	if first.routes == nil {
+		first.routes = map[end]bool{}
 	}
-	free := !r.routes[way]
-	r.routes[way], r.routes[way.reverse()] = true, true
+	free := !first.routes[r.endOf(way)]
+	first.routes[r.endOf(way)], first.routes[r.endOf(way.reverse())] = true, true
 	return free
 }
 
@@ -227,7 +245,7 @@ func (r *Restorer) join(a, b *tcpEnd, way route) (err error) {
 	}
 	other := map[*tcpEnd]*tcpEnd{a: b, b: a}
 	for _, end := range ends {
-		if err := r.asListener(end.fd, way.local.Port(), func() error { return end.establish(way, other[end]) }); err != nil {
+		if err := end.container.asListener(end.fd, way.local.Port(), func() error { return end.establish(way, other[end]) }); err != nil {
 			return fmt.Errorf("connecting %v to %v: %w", way.local, way.remote, err)
 		}
 		way = way.reverse()

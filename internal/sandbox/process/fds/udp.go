@@ -10,8 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/forkyard/forkyard/internal/sandbox/egress"
 )
 
 func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
@@ -35,7 +33,7 @@ func (c *Capture) captureUDP(d *description, fd int, k socketKind) (err error) {
 		return err
 	}
 	if events&unix.POLLERR != 0 {
-		s.Refused = egress.IsLocal(parseAddress(s.Remote).Addr())
+		s.Refused = c.hostOf(parseAddress(s.Remote).Addr()) != nil
 	}
 	if events&(unix.POLLERR|unix.POLLIN) == unix.POLLERR && hasErrorQueue(fd) {
 		return notNow("a UDP socket with IP_RECVERR whose errors have not all been read")
@@ -123,17 +121,15 @@ func (s *UDPSocket) datagrams(data, from, control []byte) (packets []*Packet) {
 	return packets
 }
 
-func isBroadcast(addr netip.Addr) bool {
-	return addr == egress.Broadcast || addr == netip.AddrFrom4([4]byte{127, 255, 255, 255}) || addr == netip.AddrFrom4([4]byte{255, 255, 255, 255})
-}
-
 // refuseSharedQueues is for sockets that share a port. A datagram can be steered to one of those only by sending it to the
 // address that a connect to its sender chooses, so it is refused if its socket would not take it there, or asks where it was sent.
 func (c *Capture) refuseSharedQueues() error {
 	sockets := map[uint16]int{}
-	for _, d := range c.all {
-		if s := d.file.GetUdp(); s.GetProtocol() == unix.IPPROTO_UDP {
-			sockets[parseAddress(s.Local).Port()]++
+	for _, other := range c.containers {
+		for _, d := range other.all {
+			if s := d.file.GetUdp(); s.GetProtocol() == unix.IPPROTO_UDP && other.site() == c.site() {
+				sockets[parseAddress(s.Local).Port()]++
+			}
 		}
 	}
 	asks := func(o *Option) bool {
@@ -145,7 +141,7 @@ func (c *Capture) refuseSharedQueues() error {
 		if from.IsLoopback() {
 			from = loopback4
 		}
-		return p.To != nil && egress.IsLocal(from) && parseAddress(p.To).Addr() != from
+		return p.To != nil && c.hostOf(from) != nil && parseAddress(p.To).Addr() != from
 	}
 	for _, d := range c.all {
 		s := d.file.GetUdp()
@@ -153,7 +149,7 @@ func (c *Capture) refuseSharedQueues() error {
 		if len(s.GetQueue()) == 0 || sockets[local.Port()] < 2 {
 			continue
 		}
-		if isBroadcast(local.Addr()) || local.Addr().IsUnspecified() && slices.ContainsFunc(s.Options, asks) && slices.ContainsFunc(s.Queue, moves) {
+		if c.site().isBroadcast(local.Addr()) || local.Addr().IsUnspecified() && slices.ContainsFunc(s.Options, asks) && slices.ContainsFunc(s.Queue, moves) {
 			return d.blame(notNow("an unread datagram to a broadcast or other address, on a UDP port that sockets share"))
 		}
 	}
@@ -174,7 +170,7 @@ func (c *Capture) captureEchoes(s *UDPSocket, fd int, events int16) error {
 		}
 		s.Queue = append(s.Queue, &Packet{Data: slices.Clone(buf[:n]), From: from})
 	}
-	return s.fill(fd, c.sandbox.InitPID, false)
+	return s.fill(fd, c.sandbox.InitPID, c.site(), nil)
 }
 
 // udpShutdown asks sock_diag, since polling does not show a socket that is shut only for sending.
@@ -198,22 +194,27 @@ func (c *Capture) udpShutdown(d *description, s *UDPSocket) (uint32, error) {
 	return 0, err
 }
 
+// openRefusedUDP provokes each error again, before anything can be listening.
+func (r *Restorer) openRefusedUDP() { r.openUDPSockets(true) }
+
 func (r *Restorer) openUDP() {
-	// An error is provoked again, before anything can be listening.
-	for _, refused := range []bool{true, false} {
-		var connects, ends []func()
-		for slot, file := range r.files {
-			if s := file.GetUdp(); s != nil && s.Refused == refused {
-				defer r.openUDPSocket(slot, s)()
-				connects = append(connects, func() { r.connectUDP(slot, s) })
-				ends = append(ends, func() { r.settleUDP(slot, s) })
-			}
+	r.openUDPSockets(false)
+	r.takeBackOptions()
+}
+
+func (r *Restorer) openUDPSockets(refused bool) {
+	var connects, ends []func()
+	for slot, file := range r.files {
+		if s := file.GetUdp(); s != nil && s.Refused == refused {
+			r.lent = append(r.lent, r.openUDPSocket(slot, s))
+			connects = append(connects, func() { r.connectUDP(slot, s) })
+			ends = append(ends, func() { r.settleUDP(slot, s) })
 		}
-		// Not before all are filled: one that is connected would take its neighbours' datagrams.
-		// And no error before all are connected: one that is not would take the datagram that provokes it.
-		for _, step := range append(connects, ends...) {
-			step()
-		}
+	}
+	// Not before all are filled: one that is connected would take its neighbours' datagrams.
+	// And no error before all are connected: one that is not would take the datagram that provokes it.
+	for _, step := range append(connects, ends...) {
+		step()
 	}
 }
 
@@ -227,8 +228,11 @@ func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
 	}
 	undo = r.bindInet(slot, unix.SOCK_DGRAM, local, s.Options)
 	if len(s.Queue) > 0 {
-		shared := s.Protocol == unix.IPPROTO_UDP && r.udpSocketsOn(parseAddress(s.Local).Port()) > 1
-		r.borrow(slot, func(fd int) error { return s.fill(fd, r.initPID, shared) })
+		var isInside func(netip.Addr) bool
+		if s.Protocol == unix.IPPROTO_UDP && r.udpSocketsOn(parseAddress(s.Local).Port()) > 1 {
+			isInside = func(addr netip.Addr) bool { return r.hostOf(addr) != nil }
+		}
+		r.borrow(slot, func(fd int) error { return s.fill(fd, r.initPID, r.Site, isInside) })
 	}
 	return undo
 }
@@ -238,21 +242,24 @@ func (r *Restorer) openUDPSocket(slot int, s *UDPSocket) (undo func()) {
 func (r *Restorer) leftToConnect(s *UDPSocket) bool {
 	const firstAutomaticPort = 32768
 	local, remote := parseAddress(s.Local), parseAddress(s.Remote)
-	if s.Remote == nil || s.Protocol != unix.IPPROTO_UDP || !egress.IsLocal(local.Addr()) || !egress.IsLocal(remote.Addr()) {
+	if s.Remote == nil || s.Protocol != unix.IPPROTO_UDP || !r.Site.isOwn(local.Addr()) || r.hostOf(remote.Addr()) == nil {
 		return false
 	}
 	if local.Addr().Is4() != remote.Addr().Is4() {
 		return true // nothing else leads to that
 	}
 	isAlias := local.Addr().Is4() && local.Addr().IsLoopback() && local.Addr() != loopback4 // no connect chooses 127.0.0.2
-	return local.Addr() == remote.Addr() && !isAlias && local.Port() >= firstAutomaticPort && r.udpSocketsOn(local.Port()) == 1
+	chosen := local.Addr() == remote.Addr() || !r.Site.isOwn(remote.Addr())
+	return chosen && !isAlias && local.Port() >= firstAutomaticPort && r.udpSocketsOn(local.Port()) == 1
 }
 
 func (r *Restorer) udpSocketsOn(port uint16) int {
 	return r.sharedPorts()[binding{unix.AF_INET, unix.SOCK_DGRAM, port}] + r.sharedPorts()[binding{unix.AF_INET6, unix.SOCK_DGRAM, port}]
 }
 
-func (s *UDPSocket) fill(fd, initPID int, sharesPort bool) (err error) {
+// fill is given isInside, which tells the sandbox's addresses, if the socket shares its port.
+func (s *UDPSocket) fill(fd, initPID int, site Site, isInside func(netip.Addr) bool) (err error) {
+	sharesPort := isInside != nil
 	defer widen(fd).set(fd)
 	// It may have been bound to its device since.
 	if device, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX); device != 0 {
@@ -264,17 +271,17 @@ func (s *UDPSocket) fill(fd, initPID int, sharesPort bool) (err error) {
 	local := parseAddress(s.Local)
 	for _, packet := range s.Queue {
 		// Among those that share a port, the kernel prefers the one that is connected to the sender.
-		steers := sharesPort && egress.IsLocal(parseAddress(packet.From).Addr()) && sockcall(unix.SYS_CONNECT, fd, packet.From) == nil
+		steers := sharesPort && isInside(parseAddress(packet.From).Addr()) && sockcall(unix.SYS_CONNECT, fd, packet.From) == nil
 		to := local
 		if steers {
 			to = parseAddress(sockname(unix.SYS_GETSOCKNAME, fd))
-		} else if asked := parseAddress(packet.To).Addr(); !sharesPort && (egress.IsLocal(asked) || isBroadcast(asked)) {
+		} else if asked := parseAddress(packet.To).Addr(); !sharesPort && (site.isOwn(asked) || site.isBroadcast(asked)) {
 			to = netip.AddrPortFrom(asked, local.Port())
 		}
-		if sharesPort && isBroadcast(to.Addr()) {
+		if sharesPort && site.isBroadcast(to.Addr()) {
 			continue // the others would get it too; only an old save has such a one
 		}
-		if err = inject(initPID, int(s.Protocol), packet, to); steers {
+		if err = inject(initPID, int(s.Protocol), site, packet, to); steers {
 			err = errors.Join(err, sockcall(unix.SYS_CONNECT, fd, make([]byte, len(packet.From)))) // AF_UNSPEC disconnects
 		}
 		if err != nil {
@@ -289,7 +296,7 @@ func (r *Restorer) connectUDP(slot int, s *UDPSocket) {
 		r.call(unix.SYS_CONNECT, slot, s.Local, len(s.Local))
 	}
 	if s.Remote != nil {
-		if call := r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)); !egress.IsLocal(parseAddress(s.Remote).Addr()) {
+		if call := r.call(unix.SYS_CONNECT, slot, s.Remote, len(s.Remote)); r.hostOf(parseAddress(s.Remote).Addr()) == nil {
 			call.MayFail() // there may be no way out any more
 		}
 	}
@@ -303,7 +310,7 @@ func (r *Restorer) settleUDP(slot int, s *UDPSocket) {
 }
 
 // inject delivers a datagram from its old sender, which may be gone or outside, through a raw socket.
-func inject(initPID, protocol int, packet *Packet, to netip.AddrPort) error {
+func inject(initPID, protocol int, site Site, packet *Packet, to netip.AddrPort) error {
 	const headerSize, checksumOffset = 8, 6
 	from := parseAddress(packet.From)
 	family := familyOf(from)
@@ -329,7 +336,7 @@ func inject(initPID, protocol int, packet *Packet, to netip.AddrPort) error {
 			target = netip.IPv6Loopback()
 		}
 	}
-	if err != nil || !egress.IsLocal(target) && !isBroadcast(target) {
+	if err != nil || !site.isOwn(target) && !site.isBroadcast(target) {
 		return err // what came by the way out is lost, as any datagram may be
 	}
 	var header []byte // the reply to a ping is read with its own

@@ -132,7 +132,9 @@ func (c *Capture) credentials(cred *unix.Ucred) *Credentials {
 func (c *Capture) diagnoseUnix(s *unixSocket) error {
 	const headerSize, all = 16, ^uint32(0)
 	answers, err := c.diagnose(ints(unix.AF_UNIX, all, s.inode, showPeer|showPending|showLengths, all, all), false)
-	if errors.Is(err, unix.ENOENT) {
+	if errors.Is(err, unix.ENOENT) && len(c.containers) > 1 { // an accepted one is in its client's namespace
+		return notNow(unixAcross)
+	} else if errors.Is(err, unix.ENOENT) {
 		return refuse("a Unix socket from outside the sandbox")
 	} else if err != nil {
 		return err

@@ -73,20 +73,35 @@ func (c *Capture) putOffAborted(s *unixSocket, fd int) error {
 	return c.spend(size + unknownQueue)
 }
 
-// Consumes reports whether the State is incomplete until Consume.
-func (c *Capture) Consumes() bool { return len(c.unaccepted)+len(c.aborted)+len(c.refused) > 0 }
+// Consumes reports whether the States are incomplete until Consume.
+func (cs Captures) Consumes() bool {
+	return slices.ContainsFunc(cs, func(c *Capture) bool { return len(c.unaccepted)+len(c.aborted)+len(c.refused) > 0 })
+}
 
-// Consume completes the State with what cannot be put back, so the processes must never run again. It may follow Close.
+// Consume completes the States with what cannot be put back, so the processes must never run again. It may follow Close.
 // taken says whether anything was lost to them, even after a failure.
-func (c *Capture) Consume() (taken bool, err error) {
+func (cs Captures) Consume() (taken bool, err error) {
+	err = cs.each((*Capture).checkRoomToAccept, func(c *Capture) error {
+		took, err := c.consume()
+		taken = taken || took
+		return err
+	})
+	return taken, err
+}
+
+func (c *Capture) checkRoomToAccept() error {
 	c.ctx, c.spent = context.WithoutCancel(c.ctx), math.MinInt32 // it has been paid for
 	for _, s := range c.unaccepted {
 		var b tracee.Batch
 		b.Call(unix.SYS_CLOSE, b.Call(unix.SYS_DUP, s.fd))
 		if err := c.sandbox.Run(s.pid, &b); err != nil {
-			return false, s.blame(notNow("a Unix connection that its listener has no room to accept"))
+			return s.blame(notNow("a Unix connection that its listener has no room to accept"))
 		}
 	}
+	return nil
+}
+
+func (c *Capture) consume() (taken bool, err error) {
 	for _, s := range c.unaccepted {
 		for i := range s.Pending {
 			var b tracee.Batch

@@ -2,6 +2,7 @@ package fds
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -113,15 +114,33 @@ func validate(s *State, blobs int) (err error) {
 		case *File_Tcp:
 			t := kind.Tcp
 			blob(t.UnreadBlob)
-			check(t.Peer == 0 || file(t.Peer).GetTcp() != nil, "TCP peer")
+			check(t.Peer == 0 || t.PeerContainer != nil || file(t.Peer).GetTcp() != nil, "TCP peer")
 			for _, pending := range t.Pending {
 				blob(pending.UnreadBlob)
 				for _, o := range pending.Inherited { // the daemon sets these
 					check(isKept(o) || o.isFilter() || o.isBuffers(), "inherited socket option")
 				}
-				check(pending.Client == 0 || file(pending.Client).GetTcp() != nil, "TCP client")
+				check(pending.Client == 0 || pending.ClientContainer != nil || file(pending.Client).GetTcp() != nil, "TCP client")
 			}
 		}
 	}
 	return err
+}
+
+// validateAcross checks the references to other containers.
+func validateAcross(s *State, containers []*State) error {
+	isTCP := func(container *uint32, id ID) bool {
+		if container == nil {
+			return true
+		}
+		return int(*container) < len(containers) && id != 0 && int(id) <= len(containers[*container].Files) && containers[*container].Files[id-1].GetTcp() != nil
+	}
+	for _, file := range s.GetFiles() {
+		t := file.GetTcp()
+		lacksClient := func(p *TCPSocket_Pending) bool { return !isTCP(p.ClientContainer, p.Client) }
+		if t != nil && (!isTCP(t.PeerContainer, t.Peer) || slices.ContainsFunc(t.Pending, lacksClient)) {
+			return fmt.Errorf("%w: a TCP peer in another container", ErrInvalid)
+		}
+	}
+	return nil
 }

@@ -44,15 +44,15 @@ func FuzzRestore(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var s State
-		if proto.Unmarshal(data, &s) != nil || validate(&s, 0) != nil {
+		if proto.Unmarshal(data, &s) != nil || validate(&s, 0) != nil || validateAcross(&s, []*State{&s}) != nil {
 			return
 		}
 		r := NewRestorer(t.Context(), &s, nil, nil, 0)
 		r.err = errors.New("dry run")
 		r.openTerminals()
 		r.Session(new(tracee.Batch), 2)
-		r.Open(func(int) Task { return Task{} })
+		r.containers.Open(func(int, int) Task { return Task{} })
 		r.Place(new(tracee.Batch), 2)
-		r.Finish()
+		r.containers.Finish()
 	})
 }

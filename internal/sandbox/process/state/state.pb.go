@@ -41,7 +41,10 @@ type State struct {
 	CountedBytes uint64          `protobuf:"varint,8,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
 	Searched     []*SearchedFile `protobuf:"bytes,20,rep,name=searched,proto3" json:"searched,omitempty"`
 	// Programs are shown stubs.ConstantDevice. In a state of level 2 without this, they are shown stubs.FormerDevice.
-	SmallMinor    bool `protobuf:"varint,47,opt,name=small_minor,json=smallMinor,proto3" json:"small_minor,omitempty"`
+	SmallMinor bool `protobuf:"varint,47,opt,name=small_minor,json=smallMinor,proto3" json:"small_minor,omitempty"`
+	// From level 4: the states of the sandbox's other containers, if it has several. This one is that of the first.
+	// All number the same blobs, and have the same file_blobs. Only the first has needs and searched.
+	Others        []*State `protobuf:"bytes,9,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +147,13 @@ func (x *State) GetSmallMinor() bool {
 		return x.SmallMinor
 	}
 	return false
+}
+
+func (x *State) GetOthers() []*State {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 // VDSO describes that of the kernel which the state was taken under. Its bytes
@@ -1434,7 +1444,7 @@ var File_internal_sandbox_process_state_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\x1a*internal/sandbox/process/stubs/stubs.proto\"\x83\x03\n" +
+	"*internal/sandbox/process/state/state.proto\x12\x10forkyard.process\x1a(internal/sandbox/process/fds/state.proto\x1a*internal/sandbox/process/stubs/stubs.proto\"\xb4\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05needs\x18\x02 \x01(\tR\x05needs\x12\x19\n" +
@@ -1447,7 +1457,8 @@ const file_internal_sandbox_process_state_state_proto_rawDesc = "" +
 	"\rcounted_bytes\x18\b \x01(\x04R\fcountedBytes\x12:\n" +
 	"\bsearched\x18\x14 \x03(\v2\x1e.forkyard.process.SearchedFileR\bsearched\x12\x1f\n" +
 	"\vsmall_minor\x18/ \x01(\bR\n" +
-	"smallMinor\"\x9f\x01\n" +
+	"smallMinor\x12/\n" +
+	"\x06others\x18\t \x03(\v2\x17.forkyard.process.StateR\x06others\"\x9f\x01\n" +
 	"\x04VDSO\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12C\n" +
 	"\tfunctions\x18\x02 \x03(\v2%.forkyard.process.VDSO.FunctionsEntryR\tfunctions\x1a<\n" +
@@ -1643,27 +1654,28 @@ var file_internal_sandbox_process_state_state_proto_depIdxs = []int32{
 	18, // 1: forkyard.process.State.files:type_name -> forkyard.fds.State
 	1,  // 2: forkyard.process.State.vdso:type_name -> forkyard.process.VDSO
 	10, // 3: forkyard.process.State.searched:type_name -> forkyard.process.SearchedFile
-	13, // 4: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
-	3,  // 5: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
-	9,  // 6: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
-	14, // 7: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
-	7,  // 8: forkyard.process.Process.actions:type_name -> forkyard.process.Action
-	8,  // 9: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
-	15, // 10: forkyard.process.Process.exit_words:type_name -> forkyard.process.Process.ExitWordsEntry
-	5,  // 11: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
-	6,  // 12: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
-	16, // 13: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
-	4,  // 14: forkyard.process.Thread.debugged:type_name -> forkyard.process.Debugged
-	17, // 15: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
-	11, // 16: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
-	19, // 17: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
-	20, // 18: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
-	12, // 19: forkyard.process.Area.versions:type_name -> forkyard.process.Version
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	0,  // 4: forkyard.process.State.others:type_name -> forkyard.process.State
+	13, // 5: forkyard.process.VDSO.functions:type_name -> forkyard.process.VDSO.FunctionsEntry
+	3,  // 6: forkyard.process.Process.threads:type_name -> forkyard.process.Thread
+	9,  // 7: forkyard.process.Process.memory:type_name -> forkyard.process.Memory
+	14, // 8: forkyard.process.Process.settings:type_name -> forkyard.process.Process.SettingsEntry
+	7,  // 9: forkyard.process.Process.actions:type_name -> forkyard.process.Action
+	8,  // 10: forkyard.process.Process.timers:type_name -> forkyard.process.Timer
+	15, // 11: forkyard.process.Process.exit_words:type_name -> forkyard.process.Process.ExitWordsEntry
+	5,  // 12: forkyard.process.Thread.vectors:type_name -> forkyard.process.Vectors
+	6,  // 13: forkyard.process.Thread.credentials:type_name -> forkyard.process.Credentials
+	16, // 14: forkyard.process.Thread.settings:type_name -> forkyard.process.Thread.SettingsEntry
+	4,  // 15: forkyard.process.Thread.debugged:type_name -> forkyard.process.Debugged
+	17, // 16: forkyard.process.Vectors.components:type_name -> forkyard.process.Vectors.ComponentsEntry
+	11, // 17: forkyard.process.Memory.areas:type_name -> forkyard.process.Area
+	19, // 18: forkyard.process.Memory.stubs:type_name -> forkyard.stubs.Page
+	20, // 19: forkyard.process.SearchedFile.findings:type_name -> forkyard.stubs.Findings
+	12, // 20: forkyard.process.Area.versions:type_name -> forkyard.process.Version
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_process_state_state_proto_init() }
