@@ -54,7 +54,7 @@ stress:
 
 # Replaces the record by which tests are scheduled with what a whole run of CI has printed to LOG.
 record:
-	grep '^cost ' '$(LOG)' | cut -c6- >.cache/durations.txt
+	grep '^cost [0-9]' '$(LOG)' | cut -c6- >.cache/durations.txt
 	mv .cache/durations.txt test/lanes/durations.txt
 
 # Counts what each operation costs now, and writes that to the budgets in test/cost. It lowers the limits on shape, and never raises one.

@@ -28,7 +28,7 @@ def test_a_long_user_name_is_passed_over(sandbox):
 def test_a_listing_is_bounded_in_bytes(sandbox):
     python(sandbox, 'os.mkdir("/out")\nfor i in range(2500): os.symlink("/" + "<" * 4000, f"/out/{i}")')
     with pytest.raises(e2b.SandboxException, match="192 MiB of memory for one listing"):
-        sandbox.files.list("/out")
+        sandbox.files.list("/out", request_timeout=0)  # without E2B's limit of a minute, as this is about bytes
     assert sandbox.files.list("/etc")
 
 

@@ -15,7 +15,7 @@ from verifiers.v1.restore import LIVE, save_all
 from verifiers.v1.runtimes import Program, provision_runtime
 
 from forkyard import AsyncClient, Client, ForkyardError
-from forkyard.verifiers import ForkyardConfig, _await_program
+from forkyard.verifiers import ForkyardBackend, ForkyardConfig, _await_program
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -42,9 +42,17 @@ def test_page(cluster, run_page, model):
     assert cluster.yard.sandboxes() == []
 
 
-async def test_a_checkpoint_goes_on_in_a_fork(model):
-    wait = "echo 'world!' >>hello.txt; id=$(domainname); touch /began; while [ $id = $(domainname) ]"
+async def test_a_checkpoint_goes_on_in_a_fork(model, monkeypatch):
+    wait = "echo 'world!' >>hello.txt; id=$(domainname); touch /began; until [ -e /attached -a $id != $(domainname) ]"
     replies = [{"command": f"{wait}; do sleep 0.1; done"}, "Done."]
+    attach = ForkyardBackend.attach
+
+    # verifiers starts a rollout afresh if its harness asks the model before the restored relay has the new token.
+    async def end_the_wait_and_attach(self, runtime, *args, **options):
+        await runtime.run(["touch", "/attached"], {})
+        return await attach(self, runtime, *args, **options)
+
+    monkeypatch.setattr(ForkyardBackend, "attach", end_the_wait_and_attach)
     async with EXAMPLE["server_at"](TRAINER) as server, AsyncClient() as yard:
         agent = vf.Agent(EXAMPLE["agent_config"](model(replies.__getitem__), checkpoint={}), interception=server)
         first = asyncio.ensure_future(agent.run(EXAMPLE["TASK"]))
