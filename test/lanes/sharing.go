@@ -40,6 +40,7 @@ var needOwnCores = anyOf(
 	`/test_(overload|floods|sharing|full_host|shared_machine)\.py`, `starved`,
 	// These compare clocks, or want a timeout to be scored, which a stall of a second would excuse.
 	`/test_(clocks_and_proc_mem|interrupted|hung_gateway)\.py`, `::test_\w*(is|are)_scored`, `arrives_late`, `test_steered_by_a_rollout`,
+	`::test_a_background_job_that_lost_time_is_reported$`,
 	// This one gives a host a second to check which store has taken its write.
 	`::TestAWaitingPauseIsNotAcknowledgedByAnEarlierCopyOfTheStore$`,
 )

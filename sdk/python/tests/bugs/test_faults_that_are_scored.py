@@ -38,10 +38,10 @@ def test_a_background_job_that_lost_time_is_reported(cluster):
         fault(box.host)
         try:
             result = box.exec("until [ -s /job ]; do sleep 0.05; done; cat /job")
-        except EXCUSES:
+        except EXCUSES as error:
+            print(repr(error))
             return "excused"
         # Its 240 processes wait for cores on a busy machine, fence or not, so that excuses nothing.
-        print(result.stalled_by)
         return "excused" if result.stalled - result.stalled_by.get("cpu", 0) > 1 else result.stdout.strip()
 
     control(run(lambda host: None), "passed")
