@@ -30,9 +30,9 @@ const (
 	sharedAbove = 8
 	// reserveTimeout is short, as any other host will do instead of a silent one.
 	reserveTimeout = 3 * time.Second
-	// A host that takes slowAnswer is passed over.
-	slowAnswer     = 250 * time.Millisecond
-	cleanUpTimeout = 30 * time.Second
+	// A host that takes slowAnswer counts as slowBusy times as busy as would have done.
+	slowAnswer, slowBusy = 250 * time.Millisecond, 10
+	cleanUpTimeout       = 30 * time.Second
 )
 
 // A group is siblings that go to one host together.
@@ -331,7 +331,7 @@ func reserveOn(ctx context.Context, p *peer, count int, on terms) (reservation s
 		}
 		return a.GetReservation(), a.err
 	case <-slow:
-		return "", noAnswer
+		return "", tooBusy(slowBusy * on.mostBusy)
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}

@@ -216,9 +216,6 @@ type terms struct {
 // tooBusy is how busy a host says that it is.
 type tooBusy float64
 
-// noAnswer stands in for the word of a host that is slow to give it, or cannot be asked.
-const noAnswer tooBusy = -1
-
 func (tooBusy) Error() string { return "the host is busy" }
 
 // settle offers a group to the hosts of a contest until one does not decline.
@@ -232,7 +229,7 @@ func (g *Gateway) settle(ctx context.Context, hosts *contest, on terms, try func
 		if !declined || mostBusy == 0 {
 			return p, err
 		}
-		hosts.declined(busy)
+		hosts.declined(float64(busy))
 	}
 }
 

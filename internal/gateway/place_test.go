@@ -30,7 +30,7 @@ func place(p *placer, hosts []ledger.Status, w wish, busy map[ledger.Incarnation
 	for c := p.choose(hosts, w); ; {
 		host, most := c.offer()
 		if now := 1 + busy[host.ID]; most > 0 && now > most {
-			c.declined(tooBusy(now))
+			c.declined(now)
 			continue
 		}
 		busy[host.ID] += api.Rush(w.count, int(host.Cores))

@@ -21,10 +21,6 @@ const (
 	choices = 8
 	// finalists is how many of them may be asked how busy they are by now.
 	finalists = 3
-	// mostOffers is how many conditional offers a group may get. Only a storm comes near it.
-	mostOffers = 24
-	// A host that does not answer an offer counts as silentBusy times as busy as would have done.
-	silentBusy = 10
 	// tolerance is how much worse than the next finalist one may turn out, and still be taken.
 	tolerance = 1.15
 	// fewSandboxes is the number below which it hardly matters how many a host has.
@@ -73,8 +69,8 @@ func newPlacer() *placer {
 type finalist struct {
 	ledger.Status
 	weight, busy float64
-	// asked says that busy is its own answer, or with silent that it gave none.
-	asked, silent bool
+	// asked says that busy is its own answer.
+	asked bool
 }
 
 func (f finalist) cost() float64 { return f.weight * f.busy }
@@ -83,17 +79,11 @@ func byCost(a, b finalist) int { return cmp.Compare(a.cost(), b.cost()) }
 
 // A contest settles which of a few hosts gets a group. The best is offered it, on
 // condition that it is no busier than would make the next one better.
-//
-// In a storm every answer is out of date when it arrives. So a host that has answered is held to that, and if it has
-// been given more since, others are drawn. The bar thus rises for the whole fleet together, a group at a time.
 type contest struct {
 	placer    *placer
 	wish      wish
-	hosts     []ledger.Status
 	finalists []finalist // the best first
-	offers    int
-	limit float64
-	elsewhere bool // as in terms
+	elsewhere bool       // as in terms
 }
 
 // choose returns a contest among hosts, of which there is at least one.
@@ -102,7 +92,12 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 
-	sample := p.drawLocked(hosts, w)
+	var sample []finalist
+	for len(sample) < min(choices, len(hosts)) {
+		if host := hosts[rand.N(len(hosts))]; !slices.ContainsFunc(sample, func(f finalist) bool { return f.ID == host.ID }) {
+			sample = append(sample, p.weighLocked(host, w))
+		}
+	}
 	best := slices.MinFunc(sample, byCost).Status
 	for _, id := range slices.Compact([]ledger.IncarnationID{w.home, last}) {
 		at := slices.IndexFunc(hosts, func(s ledger.Status) bool { return s.ID == id })
@@ -116,59 +111,30 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 		sample = append(slices.DeleteFunc(sample, func(f finalist) bool { return f.ID == id }), home)
 	}
 	slices.SortStableFunc(sample, byCost)
-	c := &contest{placer: p, wish: w, hosts: hosts, finalists: sample[:min(finalists, len(sample))]}
+	c := &contest{placer: p, wish: w, finalists: sample[:min(finalists, len(sample))]}
 	c.countLocked(1)
 	return c
-}
-
-func (p *placer) drawLocked(hosts []ledger.Status, w wish) (sample []finalist) {
-	for len(sample) < min(choices, len(hosts)) {
-		if host := hosts[rand.N(len(hosts))]; !slices.ContainsFunc(sample, func(f finalist) bool { return f.ID == host.ID }) {
-			sample = append(sample, p.weighLocked(host, w))
-		}
-	}
-	return sample
 }
 
 // offer returns the best host, and how busy it may be. That is zero for no limit.
 func (c *contest) offer() (host ledger.Status, mostBusy float64) {
 	best := c.finalists[0]
-	if best.silent || len(c.finalists) == 1 || c.offers == mostOffers {
+	if best.asked || len(c.finalists) == 1 {
 		return best.Status, 0
 	}
-	c.limit = c.finalists[1].cost() * tolerance / best.weight
-	if best.asked {
- c.limit = best.busy*TOL
-}
-	return best.Status, c.limit
+	return best.Status, c.finalists[1].cost() * tolerance / best.weight
 }
 
-// declined notes that the host on offer was too busy, or with noAnswer that it was silent.
-func (c *contest) declined(busy tooBusy) {
+// declined notes that the host on offer was too busy. Each is, at most once.
+func (c *contest) declined(busy float64) {
 	c.placer.mu.Lock()
 	defer c.placer.mu.Unlock()
 	c.countLocked(-1)
 	best := &c.finalists[0]
-	if best.silent = busy == noAnswer; best.silent {
-		busy = tooBusy(silentBusy * c.limit)
-	}
-	again := best.asked
-	best.asked, best.busy, c.placer.recentLocked(best.Status).busy = true, float64(busy), float64(busy)
+	best.asked, best.busy, c.placer.recentLocked(best.Status).busy = true, busy, busy
 	slices.SortStableFunc(c.finalists, byCost)
-	if again {
-		least := c.finalists[0]
-		sample := c.placer.drawLocked(c.hosts, c.wish)
-		for i := range sample {
-			sample[i].busy = max(sample[i].busy, FLOOR*least.cost()/sample[i].weight)
-		}
-		slices.SortStableFunc(sample, byCost)
-		c.finalists = sample[:min(finalists, len(sample))]
-	}
-	c.offers++
 	c.countLocked(1)
 }
-
-var FLOOR, TOL = 1.0, 1.15
 
 // countLocked counts the group as placed on the host on offer, or with a sign of -1 as not.
 func (c *contest) countLocked(sign int) {

@@ -147,7 +147,7 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 	var chosen *peer
 	err := g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) error {
 		if lost >= 0 && on.mostBusy > 0 && !p.canTake(ctx, records[lost]) {
-			return noAnswer
+			return tooBusy(slowBusy * on.mostBusy)
 		}
 		res, err := p.host.Resume(ctx, asAskedBy(w.resume, &api.HostBatch{
 			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),

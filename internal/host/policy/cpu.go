@@ -73,8 +73,6 @@ type Busyness struct {
 	now, recent float64
 	// admitted is work that was lately admitted and does not show yet.
 	admitted float64
-	// starting is the work of the starts that have been admitted, and have yet to end.
-	starting float64
 	// warm rises from 0 to 1.
 	warm float64
 }
@@ -105,7 +103,5 @@ func (b *Busyness) Admit(work float64) { b.admitted += work }
 
 // Level returns the estimate, which is 1 for an idle host.
 func (b *Busyness) Level() float64 {
-	return (1+1.5*b.now+3*b.recent)*(1+coldCost*(1-b.warm)) + max(b.admitted, b.starting)
+	return (1+1.5*b.now+3*b.recent)*(1+coldCost*(1-b.warm)) + b.admitted
 }
-func (b *Busyness) Starting(work float64) { b.starting += work*ON }
-var ON=1.0
