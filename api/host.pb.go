@@ -38,7 +38,9 @@ type ReserveRequest struct {
 	// Another host would do, and can reach the store. So one that cannot answers UNAVAILABLE.
 	Elsewhere bool `protobuf:"varint,54,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// Unless it is zero, the caller would rather be refused than wait longer than this for its sandboxes to start, queueing included.
-	Within        *durationpb.Duration `protobuf:"bytes,55,opt,name=within,proto3" json:"within,omitempty"`
+	Within *durationpb.Duration `protobuf:"bytes,55,opt,name=within,proto3" json:"within,omitempty"`
+	// A host that has enough sandboxes to start to keep its cores busy declines.
+	UnlessBehind  bool `protobuf:"varint,56,opt,name=unless_behind,json=unlessBehind,proto3" json:"unless_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *ReserveRequest) GetWithin() *durationpb.Duration {
 		return x.Within
 	}
 	return nil
+}
+
+func (x *ReserveRequest) GetUnlessBehind() bool {
+	if x != nil {
+		return x.UnlessBehind
+	}
+	return false
 }
 
 type ReserveResponse struct {
@@ -972,7 +981,7 @@ var File_api_host_proto protoreflect.FileDescriptor
 
 const file_api_host_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\x02\n" +
+	"\x0eapi/host.proto\x12\vforkyard.v1\x1a\x0eapi/yard.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd7\x02\n" +
 	"\x0eReserveRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12/\n" +
 	"\x05queue\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12\x1b\n" +
@@ -981,7 +990,8 @@ const file_api_host_proto_rawDesc = "" +
 	"\x06branch\x18\f \x01(\bR\x06branch\x12 \n" +
 	"\vincarnation\x185 \x01(\tR\vincarnation\x12\x1c\n" +
 	"\telsewhere\x186 \x01(\bR\telsewhere\x121\n" +
-	"\x06within\x187 \x01(\v2\x19.google.protobuf.DurationR\x06within\"G\n" +
+	"\x06within\x187 \x01(\v2\x19.google.protobuf.DurationR\x06within\x12#\n" +
+	"\runless_behind\x188 \x01(\bR\funlessBehind\"G\n" +
 	"\x0fReserveResponse\x12 \n" +
 	"\vreservation\x18\x01 \x01(\tR\vreservation\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\"\x9c\x01\n" +

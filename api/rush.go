@@ -5,3 +5,7 @@ package api
 func Rush(sandboxes, cores int) float64 {
 	return float64(sandboxes+8) / float64(6*max(cores, 1))
 }
+
+// IsBehind reports whether a host that is starting that many sandboxes needs no more for now. It may have a usual group
+// for each core and still take the next, so that it never waits for a gateway.
+func IsBehind(starting, cores int) bool { return starting > 16*max(cores, 1) }

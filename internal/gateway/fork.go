@@ -237,6 +237,14 @@ var errForked = api.Errorf(api.NotFound, "an earlier try with this key has made 
 func (g *Gateway) reserve(ctx context.Context, key string, groups []*group, w wish, deadline time.Time) error {
 	w.since = time.Now()
 	deadline = w.since.Add(api.WaitBefore(ctx, deadline.Sub(w.since)))
+	// Several groups would wait for each other's starts, and a snapshot's first children stay with it.
+	if len(groups) == 1 && w.parent != "" && !w.fresh {
+		patience := api.WaitBefore(ctx, 2*mostAsking)
+		if startBy := groups[0].startBy; !startBy.IsZero() {
+			patience = min(patience, time.Until(startBy))
+		}
+		w.askUntil = w.since.Add(patience / 2)
+	}
 	for {
 		until := time.Now().Add(g.reserveRound)
 		if until.After(deadline) {
@@ -310,7 +318,7 @@ func reserveOn(ctx context.Context, p *peer, count int, on terms) (reservation s
 		defer cancel()
 		res, err := p.host.Reserve(call, &api.ReserveRequest{
 			Count: uint32(count), Queue: durationpb.New(on.queue), Waited: durationpb.New(on.waited), Branch: on.branch, MostBusy: on.mostBusy,
-			Incarnation: string(p.id), Elsewhere: on.elsewhere, Within: durationpb.New(on.within),
+			Incarnation: string(p.id), Elsewhere: on.elsewhere, Within: durationpb.New(on.within), UnlessBehind: on.unlessBehind,
 		})
 		select {
 		case answered <- answer{res, err}:

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	groupSize = 32
 	// silence is how long a host may miss renewals and still get new sandboxes.
 	silence = 5 * ledger.RenewInterval / 2
+	// While the hosts that it asks are behind with their starts, a group asks another about every askAgain, for up to mostAsking.
+	askAgain, mostAsking = 100 * time.Millisecond, 10 * time.Second
 )
 
 // wish describes one group of siblings that needs a host.
@@ -47,6 +50,8 @@ type wish struct {
 	avoid []string
 	// since is when it began to wait, if that was before this search.
 	since time.Time
+	// askUntil, unless it is zero, is until when it looks for a host that is not behind with its starts.
+	askUntil time.Time
 	// refused has the hosts that have turned this group away.
 	refused map[ledger.IncarnationID]bool
 }
@@ -211,6 +216,8 @@ type terms struct {
 	elsewhere bool
 	// If it is busier than mostBusy, and that is not zero, the offer may fail with tooBusy.
 	mostBusy float64
+	// With unlessBehind it also may if the host has enough to start.
+	unlessBehind bool
 }
 
 // tooBusy is how busy a host says that it is.
@@ -219,17 +226,26 @@ type tooBusy float64
 func (tooBusy) Error() string { return "the host is busy" }
 
 // settle offers a group to the hosts of a contest until one does not decline.
-func (g *Gateway) settle(ctx context.Context, hosts *contest, on terms, try func(context.Context, *peer, terms) error) (*peer, error) {
+//
+// In a storm every answer is out of date when it arrives, and nobody knows which machines will be quick. So a group that
+// would only wait at a host waits here, and goes to the first that it finds to be ready for more (journal/storm-placement.md).
+func (c *contest) settle(ctx context.Context, on terms, try func(ledger.Status, terms) error) error {
 	for {
-		host, mostBusy := hosts.offer()
-		p := g.peer(host)
-		on.mostBusy, on.elsewhere = mostBusy, hosts.elsewhere
-		err := p.do(ctx, func(ctx context.Context, p *peer) error { return try(ctx, p, on) })
-		busy, declined := errors.AsType[tooBusy](err)
-		if !declined || mostBusy == 0 {
-			return p, err
+		host, mostBusy := c.offer()
+		on.mostBusy, on.elsewhere = mostBusy, c.elsewhere
+		on.unlessBehind = len(c.hosts) > 1 && time.Now().Before(c.wish.askUntil)
+		err := try(host, on)
+		switch busy, declined := errors.AsType[tooBusy](err); {
+		case !declined || mostBusy == 0 && !on.unlessBehind:
+			return err
+		case mostBusy > 0:
+			c.declined(float64(busy))
+		default:
+			c.drawAgain(float64(busy))
+			if err := sleep(ctx, askAgain/2+rand.N(askAgain)); err != nil {
+				return err
+			}
 		}
-		hosts.declined(float64(busy))
 	}
 }
 
@@ -268,7 +284,10 @@ func (g *Gateway) findRoom(ctx context.Context, w wish, deadline time.Time, try 
 		}
 		if hosts != nil {
 			var p *peer
-			p, last = g.settle(ctx, hosts, terms{queue: queue, waited: time.Since(began)}, try)
+			last = hosts.settle(ctx, terms{queue: queue}, func(host ledger.Status, on terms) error {
+				p, on.waited = g.peer(host), time.Since(began)
+				return p.do(ctx, func(ctx context.Context, p *peer) error { return try(ctx, p, on) })
+			})
 			if kind := api.KindOf(last); kind != api.Refused && kind != api.Unavailable || ctx.Err() != nil {
 				return last
 			}

@@ -82,6 +82,7 @@ func byCost(a, b finalist) int { return cmp.Compare(a.cost(), b.cost()) }
 type contest struct {
 	placer    *placer
 	wish      wish
+	hosts     []ledger.Status
 	finalists []finalist // the best first
 	elsewhere bool       // as in terms
 }
@@ -92,12 +93,7 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 
-	var sample []finalist
-	for len(sample) < min(choices, len(hosts)) {
-		if host := hosts[rand.N(len(hosts))]; !slices.ContainsFunc(sample, func(f finalist) bool { return f.ID == host.ID }) {
-			sample = append(sample, p.weighLocked(host, w))
-		}
-	}
+	sample := p.drawLocked(hosts, w)
 	best := slices.MinFunc(sample, byCost).Status
 	for _, id := range slices.Compact([]ledger.IncarnationID{w.home, last}) {
 		at := slices.IndexFunc(hosts, func(s ledger.Status) bool { return s.ID == id })
@@ -111,9 +107,18 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 		sample = append(slices.DeleteFunc(sample, func(f finalist) bool { return f.ID == id }), home)
 	}
 	slices.SortStableFunc(sample, byCost)
-	c := &contest{placer: p, wish: w, finalists: sample[:min(finalists, len(sample))]}
+	c := &contest{placer: p, wish: w, hosts: hosts, finalists: sample[:min(finalists, len(sample))]}
 	c.countLocked(1)
 	return c
+}
+
+func (p *placer) drawLocked(hosts []ledger.Status, w wish) (sample []finalist) {
+	for len(sample) < min(choices, len(hosts)) {
+		if host := hosts[rand.N(len(hosts))]; !slices.ContainsFunc(sample, func(f finalist) bool { return f.ID == host.ID }) {
+			sample = append(sample, p.weighLocked(host, w))
+		}
+	}
+	return sample
 }
 
 // offer returns the best host, and how busy it may be. That is zero for no limit.
@@ -133,6 +138,17 @@ func (c *contest) declined(busy float64) {
 	best := &c.finalists[0]
 	best.asked, best.busy, c.placer.recentLocked(best.Status).busy = true, busy, busy
 	slices.SortStableFunc(c.finalists, byCost)
+	c.countLocked(1)
+}
+
+// drawAgain notes that the host on offer is behind, and puts any that has room in its place. All gateways would ask the best.
+func (c *contest) drawAgain(busy float64) {
+	c.placer.mu.Lock()
+	defer c.placer.mu.Unlock()
+	c.countLocked(-1)
+	c.placer.recentLocked(c.finalists[0].Status).busy = busy
+	sample := c.placer.drawLocked(c.hosts, c.wish)
+	c.finalists = []finalist{sample[max(slices.IndexFunc(sample, func(f finalist) bool { return c.placer.fullnessLocked(f.Status) < crowded }), 0)]}
 	c.countLocked(1)
 }
 

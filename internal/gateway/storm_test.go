@@ -18,33 +18,33 @@ import (
 
 // A stormHost has one core, on which it starts groups in turn.
 type stormHost struct {
-	mu       sync.Mutex
-	busyness policy.Busyness
-	cost     time.Duration // of a group
-	idleAt   time.Time
-	groups   int
+	mu               sync.Mutex
+	busyness         policy.Busyness
+	cost             time.Duration // of a group
+	idleAt           time.Time
+	groups, starting int
 }
 
 // reserve is as Host.Reserve and the Start that follows, seen from a gateway. A busy core answers late.
-func (h *stormHost) reserve(mostBusy float64, lag time.Duration) error {
+func (h *stormHost) reserve(on terms, lag time.Duration) error {
 	delay := 2 * time.Millisecond
 	h.mu.Lock()
 	if h.idleAt.After(time.Now()) {
 		delay += time.Duration(rand.ExpFloat64() * float64(lag))
 	}
 	h.mu.Unlock()
-	if mostBusy > 0 && delay > slowAnswer {
+	if on.mostBusy > 0 && delay > slowAnswer {
 		time.Sleep(slowAnswer)
-		return noAnswer
+		return tooBusy(slowBusy * on.mostBusy)
 	}
 	time.Sleep(delay)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if busy := h.busyness.Level(); mostBusy > 0 && busy > mostBusy {
+	if busy := h.busyness.Level(); on.mostBusy > 0 && busy > on.mostBusy || on.unlessBehind && api.IsBehind(h.starting, 1) {
 		return tooBusy(busy)
 	}
 	h.busyness.Admit(api.Rush(16, 1))
-	h.busyness.Starting(api.Rush(16, 1))
+	h.starting += 16
 	if now := time.Now(); h.idleAt.Before(now) {
 		h.idleAt = now
 	}
@@ -52,7 +52,7 @@ func (h *stormHost) reserve(mostBusy float64, lag time.Duration) error {
 	time.AfterFunc(time.Until(h.idleAt), func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		h.busyness.Starting(-api.Rush(16, 1))
+		h.starting -= 16
 	})
 	return nil
 }
@@ -68,9 +68,9 @@ func (h *stormHost) note(elapsed time.Duration) (busy float64) {
 	return h.busyness.Level()
 }
 
-// storm places five groups for each of 400 hosts at once. It returns when the last had started, over the least that this could be.
+// storm places five groups for each host at once. It returns when the last had started, over the least that this could be.
 func storm(t *testing.T, lag time.Duration) (overLeast float64, most int, offers float64) {
-	const hostCount, gateways, groups = 400, 6, 2000
+	const hostCount, gateways, groups = 200, 6, 1002
 	hosts, view, rate := map[ledger.IncarnationID]*stormHost{}, []ledger.Status{}, 0.0
 	for i := range hostCount {
 		slowness := math.Exp(0.12 * rand.NormFloat64())
@@ -107,17 +107,14 @@ func storm(t *testing.T, lag time.Duration) (overLeast float64, most int, offers
 				mu.Lock()
 				seen := view
 				mu.Unlock()
-				c := p.choose(seen, wish{count: 16, parent: fmt.Sprint(rand.Int()), home: seen[rand.N(hostCount)].ID, packs: 2})
-				for {
-					host, mostBusy := c.offer()
-					err := hosts[host.ID].reserve(mostBusy, lag)
+				w := wish{count: 16, parent: fmt.Sprint(rand.Int()), home: seen[rand.N(hostCount)].ID, packs: 2, askUntil: began.Add(mostAsking)}
+				if err := p.choose(seen, w).settle(ctx, terms{}, func(host ledger.Status, on terms) error {
 					mu.Lock()
 					offers++
 					mu.Unlock()
-					if err == nil {
-						return
-					}
-					c.declined(err.(tooBusy))
+					return hosts[host.ID].reserve(on, lag)
+				}); err != nil {
+					t.Error(err)
 				}
 			})
 		}
@@ -131,20 +128,28 @@ func storm(t *testing.T, lag time.Duration) (overLeast float64, most int, offers
 	return last.Seconds() * rate / groups, most, offers / groups
 }
 
-func TestAStormIsSpreadEvenly(t *testing.T) {
-	for _, v := range [][3]float64{{0,1.15,0},{0,1.15,1},{0.6,1.15,1},{0.8,1.15,1},{1,1.15,1},{0.8,1.05,1},{0,1.05,1}} { FLOOR, TOL, policy.ON = v[0], v[1], v[2]; t.Log(v); one(t) }
-}
-func one(t *testing.T) {
-	for _, lag := range []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, 150 * time.Millisecond} {
-		var overs []float64
-		var mosts []int
-		var offers float64
-		for range 5 {
-			synctest.Test(t, func(t *testing.T) {
-				over, most, o := storm(t, lag)
-				overs, mosts, offers = append(overs, over), append(mosts, most), o
-			})
+// Without asking again it took twice the least, or more (journal/storm-placement.md).
+func TestAStormIsSpreadByHowSoonHostsAreReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overLeast, most, offers := storm(t, 50*time.Millisecond)
+		t.Logf("it took %.2f times the least; the busiest host got %d groups; a group made %.1f offers", overLeast, most, offers)
+		if overLeast > 1.7 || offers > 15 {
+			t.Fail()
 		}
-		t.Logf("%v: %.2f %v %.1f", lag, overs, mosts, offers)
-	}
+	})
+}
+
+func TestAGroupStopsAskingWhenAllHostsStayBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		err := newPlacer().choose(fleetOf(5), wish{count: 16, askUntil: began.Add(time.Second)}).settle(t.Context(), terms{}, func(_ ledger.Status, on terms) error {
+			if on.unlessBehind {
+				return tooBusy(9)
+			}
+			return nil
+		})
+		if took := time.Since(began); err != nil || took < time.Second || took > time.Second+2*askAgain {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
 }

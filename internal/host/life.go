@@ -46,6 +46,9 @@ func (h *Host) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 	if err := cmp.Or(h.unfit(req.Elsewhere), h.fullStoreRefusal(), h.mayAnswer(ctx)); err != nil {
 		return nil, err
 	}
+	if load := h.governor.Load(); req.UnlessBehind && api.IsBehind(load.Starting, h.given.Cores) {
+		return &api.ReserveResponse{Busy: load.Busy}, nil
+	}
 	if busy, ok := h.governor.ExpectWork(api.Rush(int(req.Count), h.given.Cores), req.MostBusy); !ok {
 		return &api.ReserveResponse{Busy: busy}, nil
 	}

@@ -254,8 +254,10 @@ func (g *Governor) Reserve(ctx context.Context, request policy.Request, patience
 	draining := isClosed(g.draining)
 	if !draining {
 		lapse := time.AfterFunc(api.ReservationLife, func() { g.Release(id) })
+		g.starting.Add(int64(request.Count))
 		g.reservations[id] = func() {
 			lapse.Stop()
+			g.starting.Add(-int64(request.Count))
 			g.finish(w)
 		}
 	}

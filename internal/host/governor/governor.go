@@ -74,6 +74,8 @@ type Governor struct {
 	refreshes chan chan struct{}
 	store     atomic.Int32 // a policy.Store
 	storeUsed atomic.Uint64
+	// starting counts the sandboxes of all reservations.
+	starting atomic.Int64
 	// sharedInUse is for policy.Memory.
 	sharedInUse atomic.Uint64
 	// Each of these is set while that work is under way.
@@ -204,7 +206,9 @@ type Load struct {
 	DiskFree                uint64
 	MaxSandboxes            int
 	// Busy is as policy.Busyness has it.
-	Busy     float64
+	Busy float64
+	// Starting is how many sandboxes have been promised room, in groups that have yet to start.
+	Starting int
 	Draining bool
 }
 
@@ -218,6 +222,7 @@ func (g *Governor) Load() Load {
 		DiskFree:     g.last.DiskFree,
 		MaxSandboxes: g.limits.MaxSandboxes,
 		Busy:         g.busyness.Level(),
+		Starting:     int(g.starting.Load()),
 		Draining:     isClosed(g.draining),
 	}
 }
