@@ -35,7 +35,7 @@ func (room stuckStarts) watch(chunks *cache.Cache, leave func(), records ...*led
 			return
 		}
 		for _, r := range records {
-			if chunks.Overdue(r.Root.Packs, stuckAfter) && chunks.StoreWaits().Outage() > 0 && room.enter() {
+			if chunks.Overdue(r.Root.Packs, stuckAfter) && chunks.StoreWaits().All().Outage() > 0 && room.enter() {
 				leave()
 				leave = func() { <-room }
 				return

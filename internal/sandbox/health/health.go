@@ -62,7 +62,7 @@ type reading struct {
 // next is a pure function.
 func (s *Status) next(r reading) *Status {
 	n := &Status{At: r.at, LastOutage: s.LastOutage, LastSilentRead: s.LastSilentRead}
-	n.Store = stall.Part{Busy: r.store.Oldest > 0, Slow: r.store.Oldest > stall.LongestRead, Work: s.Store.Work + r.storeWork, Bytes: r.store.Bytes}
+	n.Store = stall.Part{Busy: r.store.Oldest > 0 || r.store.Unsought > 0, Slow: r.store.Oldest > stall.LongestRead, Work: s.Store.Work + r.storeWork, Bytes: r.store.Bytes}
 	n.Disk = stall.Part{Slow: r.disk.slow, Work: s.Disk.Work + r.disk.work}
 	out := func(lasted time.Duration, cause stall.Cause, reason string) stall.Outage {
 		return stall.Outage{Since: r.at.Add(-lasted), Cause: cause, Reason: reason, Partial: reason == StoreDoubted}
@@ -154,12 +154,13 @@ func (m *Monitor) Run(ctx context.Context) {
 		r.storeWork, last = leastSpeed(r.store.Bytes-last.Bytes, r.store.Reads-last.Reads, stall.StoreRequest), r.store
 		r.files, r.at = files.read(), time.Now()
 		m.status.Store(m.Status().next(r))
-		if r.store.Outage() == 0 {
+		outage := r.store.All().Outage()
+		if outage == 0 {
 			served = r.at
 		}
 		if store := m.config.Store; store != nil {
-			silence := min(r.store.Outage(), r.at.Sub(served)) // a read's time in a queue that moved is no silence
-			if silence > strandedAfter/2 {                     // one slow disk is as slow for every other host
+			silence := min(outage, r.at.Sub(served)) // a read's time in a queue that moved is no silence
+			if silence > strandedAfter/2 {           // one slow disk is as slow for every other host
 				silence = min(silence, m.config.Chunks.Unanswered())
 			}
 			store.silence.Store(int64(silence))

@@ -44,6 +44,8 @@ type flight struct {
 	wide    bool
 	promote func()          // says that somebody is waiting for it
 	urgent  <-chan struct{} // closed by promote
+	// unsought says that it is a whole pack, in which no reader has yet looked for a chunk.
+	unsought atomic.Bool
 	// askedAt is when it left the cache's own queues. It is nil until then, and once it has ended.
 	askedAt atomic.Pointer[time.Time]
 	done    chan struct{} // closed once the fields below are set
@@ -87,6 +89,7 @@ func (fs *flights) find(s span) *flight {
 func (fs *flights) findLocked(s span) *flight {
 	for _, f := range fs.byPack[s.pack] {
 		if f.from <= s.from && s.to <= f.to {
+			f.unsought.Store(false)
 			return f
 		}
 	}
@@ -210,13 +213,15 @@ func (c *Cache) fly(f *flight) {
 }
 
 // readStore has no deadline of its own: the store bounds its tries, and each waiter has a context.
-func (c *Cache) readStore(s span) ([]byte, error) { return c.readStoreIn(context.Background(), s) }
+func (c *Cache) readStore(s span) ([]byte, error) {
+	return c.readStoreIn(context.Background(), &flight{span: s})
+}
 
-func (c *Cache) readStoreIn(ctx context.Context, s span) ([]byte, error) {
+func (c *Cache) readStoreIn(ctx context.Context, f *flight) ([]byte, error) {
 	c.storeSlots <- struct{}{}
 	defer func() { <-c.storeSlots }()
-	began, progress := time.Now(), c.storeReads.begin()
-	data, err := c.store.Get(progress.Watch(ctx), s.pack.String(), s.from, s.size())
+	began, progress := time.Now(), c.storeReads.begin(&f.unsought)
+	data, err := c.store.Get(progress.Watch(ctx), f.pack.String(), f.from, f.size())
 	c.storeReads.end(progress, err)
 	if err != nil {
 		c.count(func(s *Stats) { s.StoreFailures++ })

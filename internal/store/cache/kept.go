@@ -58,7 +58,7 @@ type fetched struct {
 // readStoreOrKept reads f's span. A read of the store that a peer has overtaken goes on, so that its silence still shows.
 func (c *Cache) readStoreOrKept(ctx context.Context, f *flight) ([]byte, error) {
 	if c.peers.httpClient() == nil || !blob.Replicated(c.store) {
-		return c.readStoreIn(ctx, f.span)
+		return c.readStoreIn(ctx, f)
 	}
 	// A pack that has just been silent would only take up another of the store's slots.
 	if url := c.kept.keeperOf(f.pack); url != "" {
@@ -68,14 +68,14 @@ func (c *Cache) readStoreOrKept(ctx context.Context, f *flight) ([]byte, error) 
 	}
 	results, progress := make(chan fetched, 2), blob.NewProgress()
 	go func() {
-		data, err := c.readStoreIn(progress.Watch(ctx), f.span)
+		data, err := c.readStoreIn(progress.Watch(ctx), f)
 		results <- fetched{data, err}
 	}()
 	asking, stop := context.WithCancel(context.Background())
 	defer stop()
 	defer time.AfterFunc(silentAfter, func() {
 		for pause := silentAfter; asking.Err() == nil; pause *= 2 {
-			if progress.Silence() < silentAfter/2 || c.StoreWaits().Outage() < silentAfter/2 {
+			if progress.Silence() < silentAfter/2 || c.StoreWaits().All().Outage() < silentAfter/2 {
 				pause = silentAfter / 4 // it is only slow, or waits its turn
 			} else if c.storeAnswersOthers(time.Now().Add(-progress.Silence() / 2)) {
 				if data := c.sweep(asking, f); data != nil {

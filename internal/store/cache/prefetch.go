@@ -41,7 +41,7 @@ func (c *Cache) PrefetchWhole(ids []pack.ID) {
 		}
 		c.flights.mu.Lock()
 		if len(c.flights.byPack[id]) == 0 {
-			c.startLocked(span{id, 0, pack.Size}, nil)
+			c.startLocked(span{id, 0, pack.Size}, nil).unsought.Store(true)
 		}
 		c.flights.mu.Unlock()
 	}

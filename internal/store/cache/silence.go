@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forkyard/forkyard/internal/store/blob"
@@ -24,6 +25,9 @@ const (
 type StoreWaits struct {
 	// Silent is the longest that any read now waiting has gone without a byte.
 	Silent time.Duration
+	// Unsought is the same for the packs that are fetched ahead, and that no reader has come to. Silent and Oldest leave those out:
+	// they hold no program up, and a busy store always has some disk that is far behind the others.
+	Unsought time.Duration
 	// Answered is the longest wait that has ended with a byte in the last second.
 	Answered time.Duration
 	// Doubted is the longest that any read has been trying again after bad replies.
@@ -41,8 +45,14 @@ func (w StoreWaits) Join(other StoreWaits) StoreWaits {
 	return StoreWaits{
 		Silent: max(w.Silent, other.Silent), Answered: max(w.Answered, other.Answered), LinkFull: w.LinkFull || other.LinkFull,
 		Oldest: max(w.Oldest, other.Oldest), Bytes: w.Bytes + other.Bytes, Doubted: max(w.Doubted, other.Doubted),
-		Reads: w.Reads + other.Reads,
+		Reads: w.Reads + other.Reads, Unsought: max(w.Unsought, other.Unsought),
 	}
+}
+
+// All counts the unsought packs as silent reads too.
+func (w StoreWaits) All() StoreWaits {
+	w.Silent = max(w.Silent, w.Unsought)
+	return w
 }
 
 // Outage returns for how long some part of the store has not answered. That is zero if the link is full, or if the store is
@@ -58,7 +68,7 @@ func (w StoreWaits) Outage() time.Duration {
 // storeReads tells a store that does not answer from one that is merely busy.
 type storeReads struct {
 	mu   sync.Mutex
-	open map[*blob.Progress]time.Time // when each began
+	open map[*blob.Progress]openRead
 	// doubts has when each read that is trying again after bad replies had its first.
 	doubts []time.Time
 	// ended counts the reads that have, and bytes are theirs.
@@ -71,20 +81,25 @@ type storeReads struct {
 	fullAt time.Time
 }
 
+type openRead struct {
+	began    time.Time
+	unsought *atomic.Bool
+}
+
 type answer struct {
 	at     time.Time
 	waited time.Duration
 }
 
-func (r *storeReads) begin() *blob.Progress {
+func (r *storeReads) begin(unsought *atomic.Bool) *blob.Progress {
 	progress := blob.NewProgress()
 	progress.OnMove = r.noteAnswer
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.open == nil {
-		r.open = map[*blob.Progress]time.Time{}
+		r.open = map[*blob.Progress]openRead{}
 	}
-	r.open[progress] = time.Now()
+	r.open[progress] = openRead{time.Now(), unsought}
 	return progress
 }
 
@@ -155,8 +170,12 @@ func (c *Cache) StoreWaits() (waits StoreWaits) {
 		waits.Doubted = time.Since(r.doubts[0])
 	}
 	waits.Bytes, waits.Reads = r.bytes, r.ended
-	for progress, began := range r.open {
-		waits.Silent, waits.Oldest = max(waits.Silent, progress.Silence()), max(waits.Oldest, time.Since(began))
+	for progress, read := range r.open {
+		if read.unsought.Load() {
+			waits.Unsought = max(waits.Unsought, progress.Silence())
+		} else {
+			waits.Silent, waits.Oldest = max(waits.Silent, progress.Silence()), max(waits.Oldest, time.Since(read.began))
+		}
 		waits.Bytes += progress.Bytes()
 	}
 	for _, a := range r.answers {

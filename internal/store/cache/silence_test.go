@@ -66,3 +66,25 @@ func TestABusyStoreIsNoOutage(t *testing.T) {
 		})
 	}
 }
+
+// A pack that is fetched ahead from a slow disk holds no program up, until one wants a chunk of it.
+func TestAPackThatNobodyHasComeToIsNoOutage(t *testing.T) {
+	store, refs := fill(t, 1, pack.NewUploader)
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		store.onRead = func(int64, []byte) { time.Sleep(5 * time.Second) }
+		c := must(New(Config{Store: store, Dir: dir, MaxBytes: 1 << 30}))
+		c.PrefetchWhole([]pack.ID{refs[0].Pack})
+		time.Sleep(2 * time.Second)
+		if waits := c.StoreWaits(); waits.Outage() != 0 || waits.Oldest != 0 || waits.All().Outage() != 2*time.Second {
+			t.Errorf("with no reader: %+v", waits)
+		}
+		var reader sync.WaitGroup
+		reader.Go(func() { must(c.Get(t.Context(), refs[0])) })
+		time.Sleep(time.Second)
+		if waits := c.StoreWaits(); waits.Outage() < time.Second || waits.Oldest < time.Second {
+			t.Errorf("with a reader: %+v", waits)
+		}
+		reader.Wait()
+	})
+}
