@@ -533,8 +533,12 @@ type HostBatch struct {
 	// For Pause and Resume: those that the call names. A sandbox that no longer has them is NOT_FOUND.
 	Labels map[string]string `protobuf:"bytes,172,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For Resume: as in BatchRequest.
-	Generations   map[string]uint64   `protobuf:"bytes,173,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Services      map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Generations map[string]uint64   `protobuf:"bytes,173,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Services    map[string]*Service `protobuf:"bytes,140,rep,name=services,proto3" json:"services,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For Resume: another host would do. So one that has not got round to the batch after some seconds says that it is behind.
+	MayLeave bool `protobuf:"varint,310,opt,name=may_leave,json=mayLeave,proto3" json:"may_leave,omitempty"`
+	// For Resume: they were meant for another host. One that has enough to resume says at once that it is behind.
+	UnlessBehind  bool `protobuf:"varint,311,opt,name=unless_behind,json=unlessBehind,proto3" json:"unless_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +725,20 @@ func (x *HostBatch) GetServices() map[string]*Service {
 		return x.Services
 	}
 	return nil
+}
+
+func (x *HostBatch) GetMayLeave() bool {
+	if x != nil {
+		return x.MayLeave
+	}
+	return false
+}
+
+func (x *HostBatch) GetUnlessBehind() bool {
+	if x != nil {
+		return x.UnlessBehind
+	}
+	return false
 }
 
 // An Answer is what a spent key remembers of how its call ended. An empty one is a success.
@@ -934,8 +952,10 @@ func (x *Life) GetOverdue() *durationpb.Duration {
 }
 
 type HostOutcomes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// From Resume, if the batch allows it: the host has other batches to start first, and has claimed nothing.
+	Behind        bool `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +997,13 @@ func (x *HostOutcomes) GetOutcomes() []*Outcome {
 	return nil
 }
 
+func (x *HostOutcomes) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 var File_api_host_proto protoreflect.FileDescriptor
 
 const file_api_host_proto_rawDesc = "" +
@@ -1016,7 +1043,7 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +
 	"\bEviction\x12\x12\n" +
 	"\x04only\x18\x01 \x03(\fR\x04only\x12\x12\n" +
-	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xff\b\n" +
+	"\x04keep\x18\x02 \x03(\fR\x04keep\"\xc3\t\n" +
 	"\tHostBatch\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x18\n" +
 	"\arecover\x18\x02 \x01(\bR\arecover\x12/\n" +
@@ -1039,7 +1066,9 @@ const file_api_host_proto_rawDesc = "" +
 	"\bgives_up\x18\xe6\x01 \x01(\bR\agivesUp\x12;\n" +
 	"\x06labels\x18\xac\x01 \x03(\v2\".forkyard.v1.HostBatch.LabelsEntryR\x06labels\x12J\n" +
 	"\vgenerations\x18\xad\x01 \x03(\v2'.forkyard.v1.HostBatch.GenerationsEntryR\vgenerations\x12A\n" +
-	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x1aK\n" +
+	"\bservices\x18\x8c\x01 \x03(\v2$.forkyard.v1.HostBatch.ServicesEntryR\bservices\x12\x1c\n" +
+	"\tmay_leave\x18\xb6\x02 \x01(\bR\bmayLeave\x12$\n" +
+	"\runless_behind\x18\xb7\x02 \x01(\bR\funlessBehind\x1aK\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
@@ -1070,9 +1099,10 @@ const file_api_host_proto_rawDesc = "" +
 	"\x04Life\x12+\n" +
 	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x123\n" +
-	"\aoverdue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\aoverdue\"F\n" +
+	"\aoverdue\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\aoverdue\"^\n" +
 	"\fHostOutcomes\x120\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomesJ\x04\b\x02\x10\x032\xc8\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x14.forkyard.v1.OutcomeR\boutcomes\x12\x16\n" +
+	"\x06behind\x18\x03 \x01(\bR\x06behindJ\x04\b\x02\x10\x032\xc8\n" +
 	"\n" +
 	"\x04Host\x12D\n" +
 	"\aReserve\x12\x1b.forkyard.v1.ReserveRequest\x1a\x1c.forkyard.v1.ReserveResponse\x12=\n" +

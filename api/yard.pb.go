@@ -3374,7 +3374,7 @@ type BatchRequest struct {
 	// For Resume: where to, and how long to wait for room.
 	Host  string               `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Queue *durationpb.Duration `protobuf:"bytes,5,opt,name=queue,proto3" json:"queue,omitempty"`
-	// For Resume: if `host` refuses or is gone, any other will do.
+	// For Resume: if `host` refuses or is gone, any other will do. So will one that is idle while `host` is seconds behind.
 	// Off, as a caller who names a host is told if it cannot be had. Turn it on to spread a large resume, so that one full host fails
 	// nothing. The gain was not measured. See journal/preemption.md.
 	OrElsewhere bool `protobuf:"varint,6,opt,name=or_elsewhere,json=orElsewhere,proto3" json:"or_elsewhere,omitempty"`

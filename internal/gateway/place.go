@@ -19,7 +19,7 @@ const (
 	// silence is how long a host may miss renewals and still get new sandboxes.
 	silence = 5 * ledger.RenewInterval / 2
 	// While the hosts that it asks are behind with their starts, a group asks another about every askAgain, for up to mostAsking.
-	askAgain, mostAsking = 100 * time.Millisecond, 10 * time.Second
+	askAgain, mostAsking = slowAnswer / 2, api.ReservationLife / 3
 )
 
 // wish describes one group of siblings that needs a host.

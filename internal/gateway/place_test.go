@@ -134,3 +134,19 @@ func TestTheLeastBusyIsTakenWhenAllDecline(t *testing.T) {
 		t.Errorf("it chose %s", got)
 	}
 }
+
+func TestTheEmptiestHostDoesNotGetAllTheNewTasks(t *testing.T) {
+	hosts, busy, p, got := fleetOf(8), map[ledger.IncarnationID]float64{}, newPlacer(), 0
+	for i := range hosts {
+		hosts[i].Load.Resident, hosts[i].Cores = 800, 1
+	}
+	hosts[5].Load.Resident = 200
+	for range 40 {
+		if place(p, hosts, wish{count: 1}, busy) == "5" {
+			got++
+		}
+	}
+	if got < 8 || got > 16 {
+		t.Errorf("it got %d of 40, where its share is 5", got)
+	}
+}

@@ -25,6 +25,8 @@ const (
 	tolerance = 1.15
 	// fewSandboxes is the number below which it hardly matters how many a host has.
 	fewSandboxes = 128
+	// The emptiest host gets new tasks until it is mostEvening times as busy as a usual one.
+	mostEvening = 2.5
 	// A snapshot's home is preferred while it has at most homeSlack more sandboxes than the best other host, and an eighth.
 	homeSlack = 64
 	// Fetching a snapshot again is taken to cost this much, and more for each of its own packs.
@@ -94,6 +96,9 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 	defer p.mu.Unlock()
 
 	sample := p.drawLocked(hosts, w)
+	if w.parent == "" && !w.returning {
+		boundEvening(sample)
+	}
 	best := slices.MinFunc(sample, byCost).Status
 	for _, id := range slices.Compact([]ledger.IncarnationID{w.home, last}) {
 		at := slices.IndexFunc(hosts, func(s ledger.Status) bool { return s.ID == id })
@@ -110,6 +115,16 @@ func (p *placer) choose(hosts []ledger.Status, w wish) *contest {
 	c := &contest{placer: p, wish: w, hosts: hosts, finalists: sample[:min(finalists, len(sample))]}
 	c.countLocked(1)
 	return c
+}
+
+// boundEvening keeps a host with few sandboxes from getting all the new tasks. Preparing those would keep it so busy
+// that their children went elsewhere, and so it would stay the emptiest (journal/runs/eight-hosts.md).
+func boundEvening(sample []finalist) {
+	slices.SortFunc(sample, func(a, b finalist) int { return cmp.Compare(a.weight, b.weight) })
+	least := sample[len(sample)/2].weight / mostEvening
+	for i := range sample {
+		sample[i].weight = max(sample[i].weight, least)
+	}
 }
 
 func (p *placer) drawLocked(hosts []ledger.Status, w wish) (sample []finalist) {
@@ -150,6 +165,21 @@ func (c *contest) drawAgain(busy float64) {
 	sample := c.placer.drawLocked(c.hosts, c.wish)
 	c.finalists = []finalist{sample[max(slices.IndexFunc(sample, func(f finalist) bool { return c.placer.fullnessLocked(f.Status) < crowded }), 0)]}
 	c.countLocked(1)
+}
+
+// finished returns one of hosts that has room and next to nothing to pause or resume, and counts w as placed on it.
+func (p *placer) finished(hosts []ledger.Status, w wish) (host ledger.Status, ok bool) {
+	p.mu.Lock()
+	hosts = without(hosts, func(s ledger.Status) bool {
+		recent := p.recentLocked(s)
+		return int(s.Load.GetMoving())+recent.now+recent.before > groupSize || p.fullnessLocked(s) >= crowded
+	})
+	p.mu.Unlock()
+	if len(hosts) == 0 {
+		return host, false
+	}
+	host, _ = p.choose(hosts, w).offer()
+	return host, true
 }
 
 // countLocked counts the group as placed on the host on offer, or with a sign of -1 as not.

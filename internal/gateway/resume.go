@@ -145,17 +145,37 @@ func (g *Gateway) resumeGroup(ctx context.Context, records []*ledger.Sandbox, w 
 		waited = failoverWait
 	}
 	var chosen *peer
+	// offer reports whether the host is behind.
+	offer := func(ctx context.Context, p *peer, on terms) (bool, error) {
+		res, err := p.host.Resume(ctx, asAskedBy(w.resume, &api.HostBatch{
+			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
+			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly,
+			Copies: g.members.CopiesFor(p.id, records), MayLeave: on.elsewhere && on.queue == 0 && lost < 0, UnlessBehind: on.unlessBehind,
+		}))
+		chosen, outcomes = p, res.GetOutcomes()
+		return res.GetBehind(), err
+	}
+	// takenOver offers them to a host that has finished its own batches, if there is one.
+	takenOver := func(ctx context.Context, from *peer, on terms) bool {
+		anywhere := w
+		anywhere.host, anywhere.avoid, on.unlessBehind = "", append(slices.Clip(w.avoid), from.name), true
+		hosts, _ := g.candidates(anywhere) // then they stay
+		host, found := g.placer.finished(g.preferLarge(hosts, w.limits), anywhere)
+		var behind bool
+		return found && g.peer(host).do(ctx, func(ctx context.Context, p *peer) (err error) {
+			behind, err = offer(ctx, p, on)
+			return err
+		}) == nil && !behind
+	}
 	err := g.findRoom(ctx, w, deadline, func(ctx context.Context, p *peer, on terms) error {
 		if lost >= 0 && on.mostBusy > 0 && !p.canTake(ctx, records[lost]) {
 			return tooBusy(slowBusy * on.mostBusy)
 		}
-		res, err := p.host.Resume(ctx, asAskedBy(w.resume, &api.HostBatch{
-			Ids: ids, Recover: recoverLost, Key: key, Queue: durationpb.New(on.queue), Waited: durationpb.New(waited + on.waited),
-			Elsewhere: on.elsewhere, OpenFileBytes: openFileBytes(records), OrFilesOnly: w.orFilesOnly,
-			Copies: g.members.CopiesFor(p.id, records),
-		}))
-		chosen, outcomes = p, res.GetOutcomes()
-		return err
+		for {
+			if behind, err := offer(ctx, p, on); !behind || takenOver(ctx, p, on) {
+				return err
+			}
+		}
 	})
 	if err != nil {
 		return allFailed(ids, err)

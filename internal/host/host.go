@@ -98,9 +98,12 @@ type Host struct {
 	fetching chan struct{}
 	// alone is held to pause a sandbox for which there was no room beside others.
 	alone chan struct{}
+	// toPause counts the groups that wait for a turn at pausing.
+	toPause atomic.Int32
 	// unstored bounds the bytes of the groups that have given up their turn at pausing, and wait for the store.
 	unstored *semaphore.Weighted
 	stuck    stuckStarts
+	intake   intake
 	// loading bounds the batches whose packs are being fetched.
 	loading chan struct{}
 	// moving counts the sandboxes of the pauses and resumes that are under way.
@@ -147,9 +150,14 @@ type Host struct {
 	savedCopies savedCopies
 }
 
+// leastThreads may run the daemon's Go code at once, however few its cores are.
+const leastThreads = 3
+
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
 // Any other return means that the sandboxes must be killed.
 func Run(ctx context.Context, config Config, given *warden.Daemon) error {
+	// The thread that runs Go code can lose a busy core for hundreds of milliseconds, and with only one all else waits (journal/standstills.md).
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastThreads))
 	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Keeper: given.Keeper, Whole: given, Ceiling: given.Ceiling}
 	return run(ctx, config, kept, func(h *Host) error { return h.open(given) })
 }
@@ -164,6 +172,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 	}
 	h.stuck, h.loading = make(stuckStarts, stuckShare*cap(h.working)), make(chan struct{}, loadingAtOnce)
 	h.resuming, h.unstored = semaphore.NewWeighted(4*int64(cap(h.working))), semaphore.NewWeighted(mostUnstored)
+	h.intake = newIntake(cap(h.working))
 	h.pastLogs = pastlogs.New(filepath.Join(config.Dir, "logs"), h.ledger.ClusterID())
 	h.life, h.die = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer h.die(nil)

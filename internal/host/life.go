@@ -117,8 +117,15 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 		return h.resume(ctx, req, admitted)
 	}
 
-	// A batch takes no turn until its packs are here, or those that wait for one slow disk would soon have all the turns.
 	records := claimable(req)
+	leave := h.intake.enter(ctx, req, len(admitted))
+	if leave == nil {
+		return &api.HostOutcomes{Behind: true}, ctx.Err()
+	}
+	passed := sync.OnceFunc(h.stuck.watch(h.chunks, leave, records...))
+	defer passed()
+
+	// A batch takes no turn until its packs are here, or those that wait for one slow disk would soon have all the turns.
 	if h.unfit(req.Elsewhere) == nil {
 		reachable, done := h.whileFit(true)
 		loadBatch(ctx, reachable, h.chunks, h.loading, h.stuck, records)
@@ -141,6 +148,7 @@ func (h *Host) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcome
 	started := h.stuck.watch(h.chunks, func() { h.resuming.Release(n) }, records...)
 	res, err := h.resume(ctx, req, admitted)
 	started()
+	passed()
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +196,6 @@ func (h *Host) resume(ctx context.Context, req *api.HostBatch, admitted map[stri
 			wasLost[b] = b.record != nil && !b.record.Paused()
 		}
 		claimed := h.claimLocked(ctx, boxes, req, admitted)
-		h.chunks.PrefetchWhole(wholePacks(recordsOf(claimed)))
 		fit, done := h.whileFit(req.Elsewhere)
 		defer done()
 		outcomes := h.eachTimed(ctx, boxes, func(ctx context.Context, b *box) error {

@@ -101,7 +101,9 @@ func (h *Host) pauseGroups(ctx context.Context, ids []string, how pause) (outcom
 	for _, ids := range ledger.ByFamily(ids, pauseGroup) {
 		all.Go(func() {
 			var group []*api.Outcome
+			h.toPause.Add(1)
 			err := take(ctx, h.pausing)
+			h.toPause.Add(-1)
 			if err == nil {
 				how, leave := how, func() { <-h.pausing }
 				defer func() { leave() }()
@@ -163,6 +165,14 @@ func (h *Host) pauseLocked(ctx context.Context, boxes []*box, how pause) ([]*api
 	if err != nil {
 		return nil, err
 	}
+	// A late pack costs no time while the cores have other groups to capture, and those have room to wait for the store too.
+	up.BePatientWhile(func() bool {
+		if h.toPause.Load() == 0 || !h.unstored.TryAcquire(smallGroup) {
+			return false
+		}
+		h.unstored.Release(smallGroup)
+		return true
+	})
 	saves := map[*box]*stopped{}
 	added, writing := make(chan *stopped), newWindow(func() bool { return up.IsQuick() && h.scratch.HasRoomToStage() })
 	for _, b := range boxes {

@@ -68,13 +68,3 @@ func loadBatch(ctx, reachable context.Context, chunks *cache.Cache, turns chan s
 	}
 	_ = load()
 }
-
-// recordsOf returns the records of the claims that have succeeded.
-func recordsOf(claimed map[*box]error) (records []*ledger.Sandbox) {
-	for b, err := range claimed {
-		if err == nil {
-			records = append(records, b.record)
-		}
-	}
-	return records
-}

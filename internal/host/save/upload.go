@@ -75,6 +75,9 @@ func (u *Upload) Bytes() int64 { return u.uploader.Bytes() - u.uploader.LateByte
 // Unstored is as for a pack.Uploader.
 func (u *Upload) Unstored() int64 { return u.uploader.Unstored() }
 
+// BePatientWhile is as for a pack.Uploader.
+func (u *Upload) BePatientWhile(busy func() bool) { u.uploader.BePatientWhile(busy) }
+
 // IsQuick is as for a pack.Uploader.
 func (u *Upload) IsQuick() bool { return u.uploader.IsQuick() }
 

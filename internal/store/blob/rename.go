@@ -17,6 +17,8 @@ const (
 	recentWrites = 16
 	leastLate    = 200 * time.Millisecond
 	lateUnit     = 4 << 20
+	// A write that nobody is waiting for yet is late no sooner than patientLate. A store that is merely busy has disks that are seconds apart.
+	patientLate = 4 * tryTimeout
 	// A new name costs one, and one more for each sizeUnit. Each stored write pays hedgeIncome of the debt, and each that is
 	// overtaken earns twice its cost, up to mostCredit. The later a write is, the more debt it may make. Otherwise the many
 	// that are a little late on a busy host would leave nothing for the few that are stuck.
@@ -41,6 +43,8 @@ type renamable struct {
 	progress *Progress
 	// held says that the store refuses or fails it, or that it waits in this process. A new name would fare no better.
 	held atomic.Bool
+	// patient says that nobody is waiting for it yet.
+	patient atomic.Bool
 	// renamed says that its bytes are on their way under another name.
 	renamed atomic.Bool
 	// These are guarded by Renames.mu. beaten is the least time in which a later write shows that it could have been stored.
@@ -49,6 +53,13 @@ type renamable struct {
 }
 
 type renamableKey struct{}
+
+type patientKey struct{}
+
+// PatientWhile returns a context for Watch, which asks patient now and then whether the write may take its time.
+func PatientWhile(ctx context.Context, patient func() bool) context.Context {
+	return context.WithValue(ctx, patientKey{}, patient)
+}
 
 // holdRename is for a Put of any kind.
 func holdRename(ctx context.Context, held bool) {
@@ -80,6 +91,9 @@ func (r *Renames) Watch(ctx context.Context, size int, late func(), put func(con
 			r.end(w, err == nil)
 			return err
 		case <-look.C:
+			if patient, ok := ctx.Value(patientKey{}).(func() bool); ok {
+				w.patient.Store(patient())
+			}
 			if r.judge(w) {
 				late()
 			}
@@ -131,7 +145,10 @@ func (r *Renames) lateLocked(w *renamable) time.Duration {
 	if len(r.recent) > 0 {
 		late = max(late, lateFactor*slices.Sorted(slices.Values(r.recent))[len(r.recent)/4])
 	}
-	return time.Duration(float64(late) * w.units())
+	if late = time.Duration(float64(late) * w.units()); w.patient.Load() {
+		return max(late, patientLate)
+	}
+	return late
 }
 
 // judge reports whether w is given a new name now.

@@ -16,6 +16,15 @@ type latePack struct {
 // PassOverLate is for a caller that adds the chunks of late packs again. Flush no longer waits for those. Call it before any Add.
 func (u *Uploader) PassOverLate(renames *blob.Renames) { u.renames = renames }
 
+// BePatientWhile says when the caller has other work than to wait for this upload. A pack is then passed over only if it is very late.
+func (u *Uploader) BePatientWhile(busy func() bool) { u.busy.Store(&busy) }
+
+// isPatient is false if late packs may be keeping the upload's next from being put.
+func (u *Uploader) isPatient() bool {
+	busy := u.busy.Load()
+	return busy != nil && u.Unstored() <= maxPuts/2*Size && (*busy)()
+}
+
 // IsLate reports whether a pack has been passed over, and is not in the store.
 func (u *Uploader) IsLate(id ID) bool {
 	u.mu.Lock()
@@ -55,7 +64,7 @@ func (u *Uploader) send(ctx context.Context, id ID, data []byte, giveWay func())
 		defer u.mu.Unlock()
 		u.racing = slices.DeleteFunc(u.racing, func(p latePack) bool { return p.id == id })
 	}()
-	return u.renames.Watch(ctx, len(data), func() {
+	return u.renames.Watch(blob.PatientWhile(ctx, u.isPatient), len(data), func() {
 		u.passOver(latePack{id, cancel}, len(data))
 		giveWay()
 		u.noteChange()

@@ -39,6 +39,7 @@ type Uploader struct {
 	grows  bool
 	// renames is nil unless late packs are passed over (late.go).
 	renames *blob.Renames
+	busy    atomic.Pointer[func() bool]
 	quick   atomic.Bool // the last put was
 	// Packs hold many callers' chunks, so puts run under the uploader's own context.
 	ctx  context.Context
