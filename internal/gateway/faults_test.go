@@ -29,6 +29,9 @@ func (c *clerk) Fetch(_ context.Context, req *api.FetchRequest) (*api.Empty, err
 
 func (c *clerk) Resume(ctx context.Context, req *api.HostBatch) (*api.HostOutcomes, error) {
 	c.waited.Store(int64(req.Waited.AsDuration()))
+	if req.MayLeave && c.behind.Add(-1) >= 0 {
+		return &api.HostOutcomes{Behind: true}, sleep(ctx, 10*time.Millisecond)
+	}
 	return c.each(ctx, req, func(s *ledger.Sandbox) ledger.Commit {
 		if !s.Paused() {
 			s.Generation++

@@ -78,6 +78,8 @@ type clerk struct {
 	updates atomic.Int64
 	// waited is how long the last resume was said to have.
 	waited atomic.Int64
+	// behind is how many more batches it sends back, of those that allow it.
+	behind atomic.Int64
 }
 
 func must[T any](v T, err error) T {

@@ -145,7 +145,8 @@ func (r *Renames) lateLocked(w *renamable) time.Duration {
 	if len(r.recent) > 0 {
 		late = max(late, lateFactor*slices.Sorted(slices.Values(r.recent))[len(r.recent)/4])
 	}
-	if late = time.Duration(float64(late) * w.units()); w.patient.Load() {
+	late = time.Duration(float64(late) * w.units())
+	if w.patient.Load() {
 		return max(late, patientLate)
 	}
 	return late
