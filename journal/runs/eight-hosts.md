@@ -6,3 +6,5 @@
 3. What is a daemon doing when it stands still for a second?
 
 Eight hosts and twelve storage nodes (`deploy/fleet/8-hosts`) answer all three. Four hosts share a machine, as in the large runs, and four have one each.
+
+**A second round** asks whether the cures hold on real Ceph: with one slow node, and with a store as small for its hosts as the fleet's is, which a pause saturates.

@@ -34,6 +34,9 @@ type Renames struct {
 	// spent is negative while overtaken writes have left a credit.
 	spent   float64
 	pending map[*renamable]bool
+	// stirredAt is when a write last began or was stored. scouts counts the new names that were not paid for, since one was last stored.
+	stirredAt time.Time
+	scouts    int
 }
 
 // A renamable is one write that is under way.
@@ -107,7 +110,7 @@ func (r *Renames) begin(w *renamable) {
 	if r.pending == nil {
 		r.pending = map[*renamable]bool{}
 	}
-	r.pending[w] = true
+	r.pending[w], r.stirredAt = true, time.Now()
 }
 
 func (r *Renames) end(w *renamable, stored bool) {
@@ -118,6 +121,7 @@ func (r *Renames) end(w *renamable, stored bool) {
 		r.noteOvertakenLocked(w)
 		return
 	}
+	r.stirredAt, r.scouts = time.Now(), 0
 	took := max(w.progress.Silence(), 1)
 	for other := range r.pending {
 		// A smaller write may have been quicker only for its size. Below leastKnocked, size costs nothing.
@@ -158,10 +162,18 @@ func (r *Renames) judge(w *renamable) bool {
 	defer r.mu.Unlock()
 	r.noteOvertakenLocked(w)
 	lateness := float64(w.progress.Silence()) / float64(r.lateLocked(w))
-	if w.renamed.Load() || w.held.Load() || lateness < 1 || r.spent+w.cost() > min(firstDebt*lateness, mostDebt) {
+	if w.renamed.Load() || w.held.Load() || lateness < 1 {
 		return false
 	}
-	r.spent += w.cost()
+	switch {
+	case r.spent+w.cost() <= min(firstDebt*lateness, mostDebt):
+		r.spent += w.cost()
+	// The last writes of a pause have no later ones to overtake them. So if all stand still, one goes ahead, ever more seldom.
+	case time.Since(r.stirredAt) >= max(r.lateLocked(w), tryTimeout<<r.scouts):
+		r.stirredAt, r.scouts = time.Now(), r.scouts+1
+	default:
+		return false
+	}
 	w.renamed.Store(true)
 	return true
 }

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,4 +29,29 @@ func TestAWriteThatNobodyWaitsForKeepsItsName(t *testing.T) {
 			})
 		})
 	}
+}
+
+// On eight hosts, one pack waited half a minute for a slow disk after all else was saved.
+func TestTheLastWriteGetsNewNamesThoughTheBudgetIsSpent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		r, began := &Renames{spent: mostDebt}, time.Now()
+		var times []time.Duration
+		for ctx.Err() == nil {
+			late := make(chan struct{})
+			go r.Watch(ctx, 1<<20, func() { close(late) }, func(ctx context.Context) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+			select {
+			case <-late:
+				times = append(times, time.Since(began))
+			case <-ctx.Done():
+			}
+		}
+		if got := fmt.Sprint(times); got != "[2s 6s 14s 30s]" {
+			t.Error(got)
+		}
+	})
 }
