@@ -83,6 +83,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Clocks that jump](clocks.md)
 - [Time that commands lose, and whose fault it is](lost-time.md)
 - [Rewards that placement decided, and excuses that a sandbox could earn](earned-excuses.md)
+- [Interruptions with no fault](standstills.md)
 - [A pause at any speed of the store, and a host that stops](slow-pauses.md)
 - [A host's three processes, and what a crash of one costs](host-processes.md)
 - [The path of a fork, and of a call](fork-path.md)
@@ -96,6 +97,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [A slow storage node](slow-storage-node.md)
 - [A cloud's limits on requests](request-limits.md)
 - [A short notice](short-notice.md)
+- [The tail of a fleet's resume](resume-tail.md)
 
 **Speed and scale**
 - [The gates on time, one by one](latency.md)
@@ -112,6 +114,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Admitting commands and starts by cores](admission-by-cores.md)
 - [Gathering scattered pages, and a quicker codec](gathered-chunks.md)
 - [Placement and routing with many gateways](placement.md)
+- [Placing a storm](storm-placement.md)
 - [Pausing and resuming 330,000 sandboxes](preemption.md)
 - [Thousands of sandboxes on one kernel](scale-kernel.md)
 - [A restore's plan](restore-plans.md); [overlapping waits](overlapping-waits.md); [warm branches](warm-branches.md)

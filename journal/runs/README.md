@@ -17,6 +17,7 @@ Measurements, reviews and checks, each of the commit that it names. The raw figu
 - [The pager and the policy at full size: slower](first-full-size-run.md)
 - [Forty real hosts, with a slow disk and a silent node](forty-hosts.md)
 - [Where the fleet's time goes](fleet-table.md)
+- [Eight hosts on real machines](eight-hosts.md)
 - [Where a full host's time goes](host-table.md)
 - [An independent check after the pager and the policy were rewritten](independent-check-2.md)
 - [A third independent check: deltas, reused disks and lazy pauses](independent-check-3.md)
