@@ -6,10 +6,15 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // MaxContainers bounds Spec.Containers.
 const MaxContainers = 16
+
+// MainTag is the tag of a container's main command.
+const MainTag = "forkyard.main"
 
 // ContainerRoot returns the directory of a sandbox's disk that is a container's root.
 func ContainerRoot(name string) string { return "/containers/" + name }
@@ -69,11 +74,34 @@ func (s *Spec) Defaults(index int) (env map[string]string, user, workdir string)
 		return s.GetEnv(), s.GetUser(), s.GetWorkdir()
 	}
 	c := s.Containers[index]
-	if main, err := s.ContainerIndex(""); err != nil || main != index {
+	if !s.IsDefaultContainer(index) {
 		return c.Env, c.User, c.Workdir
 	}
 	env = make(map[string]string, len(c.Env)+len(s.Env))
 	maps.Copy(env, c.Env)
 	maps.Copy(env, s.Env)
 	return env, cmp.Or(s.User, c.User), cmp.Or(s.Workdir, c.Workdir)
+}
+
+// IsDefaultContainer reports whether calls that name no container go to the one at an index.
+func (s *Spec) IsDefaultContainer(index int) bool {
+	main, err := s.ContainerIndex("")
+	return err == nil && main == index
+}
+
+// HasContainersOf reports whether s and other have the same containers, whatever their images were called.
+func (s *Spec) HasContainersOf(other *Spec) bool {
+	return slices.EqualFunc(s.GetContainers(), other.GetContainers(), func(a, b *Container) bool {
+		a = proto.CloneOf(a)
+		a.Image = b.Image
+		return proto.Equal(a, b)
+	})
+}
+
+// Host returns the container's host name.
+func (c *Container) Host() string { return cmp.Or(c.Hostname, c.Name) }
+
+// Main returns the container's main command, which may be empty.
+func (c *Container) Main() []string {
+	return slices.Concat(c.Startup.GetEntrypoint(), c.Startup.GetCmd())
 }

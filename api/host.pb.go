@@ -334,8 +334,10 @@ func (x *PastLogsRequest) GetLimit() uint32 {
 type GraftRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only its source is set.
-	Onto          *Graft   `protobuf:"bytes,1,opt,name=onto,proto3" json:"onto,omitempty"`
-	Grafts        []*Graft `protobuf:"bytes,2,rep,name=grafts,proto3" json:"grafts,omitempty"`
+	Onto   *Graft   `protobuf:"bytes,1,opt,name=onto,proto3" json:"onto,omitempty"`
+	Grafts []*Graft `protobuf:"bytes,2,rep,name=grafts,proto3" json:"grafts,omitempty"`
+	// The grafts are containers' roots and volumes, and the snapshot has nothing of `onto`.
+	Containers    bool `protobuf:"varint,3,opt,name=containers,proto3" json:"containers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *GraftRequest) GetGrafts() []*Graft {
 		return x.Grafts
 	}
 	return nil
+}
+
+func (x *GraftRequest) GetContainers() bool {
+	if x != nil {
+		return x.Containers
+	}
+	return false
 }
 
 type FetchRequest struct {
@@ -1034,10 +1043,13 @@ const file_api_host_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x01\n" +
 	"\fGraftRequest\x12&\n" +
 	"\x04onto\x18\x01 \x01(\v2\x12.forkyard.v1.GraftR\x04onto\x12*\n" +
-	"\x06grafts\x18\x02 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\"2\n" +
+	"\x06grafts\x18\x02 \x03(\v2\x12.forkyard.v1.GraftR\x06grafts\x12\x1e\n" +
+	"\n" +
+	"containers\x18\x03 \x01(\bR\n" +
+	"containers\"2\n" +
 	"\fFetchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\bR\x04data\"2\n" +

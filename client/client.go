@@ -37,9 +37,10 @@ import (
 
 // Client talks to one cluster. It and its handles are safe for concurrent use.
 type Client struct {
-	// Yard and Guest are the raw stubs, which add no keys and never retry. See Call.
-	Yard  apiconnect.YardClient
-	Guest apiconnect.GuestClient
+	// Yard, Guest and Compose are the raw stubs, which add no keys and never retry. See Call.
+	Yard    apiconnect.YardClient
+	Guest   apiconnect.GuestClient
+	Compose apiconnect.ComposeClient
 
 	pool         *pool
 	caFile       string
@@ -129,6 +130,7 @@ func New(urls, key string, options ...Option) (*Client, error) {
 	c.interceptors = append(c.interceptors, c.warn)
 	c.Yard = apiconnect.NewYardClient(web, base, plain, connect.WithInterceptors(c.interceptors...))
 	c.Guest = apiconnect.NewGuestClient(web, base, plain, connect.WithInterceptors(c.interceptors...))
+	c.Compose = apiconnect.NewComposeClient(web, base, plain, connect.WithInterceptors(c.interceptors...))
 	return c, nil
 }
 

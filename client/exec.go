@@ -41,7 +41,7 @@ func (s *Sandbox) Run(ctx context.Context, script string) (*Result, error) {
 
 // Exec runs a command exactly once, and delivers each byte of its output exactly
 // once, though the stream be cut or the sandbox paused and moved meanwhile.
-// It fills in the target, but keeps a key that is given there: calling again with
+// It fills in the target, but keeps a container and a key that are given there: calling again with
 // that key finds the same command, and is api.AlreadyExists if it asks for another. The result holds what came before any error.
 // If a fault of the cluster held the command up, the error is api.Interrupted, and the result is whole unless output had to be dropped.
 // Cancelling ctx leaves the command running.
@@ -64,9 +64,14 @@ func (s *Sandbox) exec(ctx context.Context, req *api.ExecRequest, out Output) (*
 func (s *Sandbox) execAs(ctx context.Context, req *api.ExecRequest, id string, out Output) (*Result, error) {
 	target, ownKey := s.Target(), req.Target.GetKey()
 	target.Key = cmp.Or(ownKey, id, target.Key)
+	target.Container = cmp.Or(req.Target.GetContainer(), target.Container)
 	var call *pastCall
 	if s.history != nil {
-		ctx, call = s.history.begin(ctx, proto.CloneOf(req), target, nil)
+		asked := proto.CloneOf(req)
+		if target.Container != "" { // for a replay
+			asked.Target = &api.Target{Key: ownKey, Container: target.Container}
+		}
+		ctx, call = s.history.begin(ctx, asked, target, nil)
 	}
 	return s.follow(ctx, target, out, req, call, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		try := proto.CloneOf(req)

@@ -15,6 +15,13 @@ import (
 type Sandbox struct {
 	ID string
 
+	// container is as in api.Target.
+	container string
+	*handle
+}
+
+// handle is what a Sandbox shares with those that In returns.
+type handle struct {
 	client     *Client
 	mu         sync.Mutex
 	generation uint64
@@ -37,11 +44,17 @@ func (c *Client) Sandbox(id string) *Sandbox { return c.SandboxAt(id, 0) }
 
 // SandboxAt returns a handle that has seen the given generation already.
 func (c *Client) SandboxAt(id string, generation uint64) *Sandbox {
-	s := &Sandbox{ID: id, client: c, generation: generation}
+	s := &Sandbox{ID: id, handle: &handle{client: c, generation: generation}}
 	if !c.withoutRecovery {
 		s.history = &history{surplus: &c.surplus}
 	}
 	return s
+}
+
+// In returns the same handle, but one whose commands, calls on files and connections go to that container.
+// Without it they go to the one named "main", or else "default", or else the only one.
+func (s *Sandbox) In(container string) *Sandbox {
+	return &Sandbox{ID: s.ID, container: container, handle: s.handle}
 }
 
 // Generation returns the generation that calls carry, or zero before the first answer.
@@ -61,7 +74,10 @@ func (s *Sandbox) Host() string {
 // Target opens one raw call to the sandbox, with a fresh key.
 func (s *Sandbox) Target() *api.Target {
 	s.history.noteCall()
-	return &api.Target{Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Impatient: s.impatient.Load(), Passive: s.passive.Load()}
+	return &api.Target{
+		Sandbox: s.ID, Generation: s.Generation(), Key: NewKey(), Host: s.Host(), Container: s.container,
+		Impatient: s.impatient.Load(), Passive: s.passive.Load(),
+	}
 }
 
 // targetAfter opens the next call of an operation in pieces, which must find the state that the last one did. last may be nil.

@@ -24,7 +24,7 @@ import (
 )
 
 func cpCommand() *cobra.Command {
-	return define(&cobra.Command{
+	cmd := &cobra.Command{
 		Use: "cp SOURCE DESTINATION", Short: "Copy files or directories into or out of a sandbox",
 		Long: "Copy a file or a directory into or out of a sandbox, whose side is written ID:PATH.\n" +
 			"As with cp, it goes inside the destination if that is a directory. \"-\" is stdin or stdout.\n" +
@@ -32,7 +32,9 @@ func cpCommand() *cobra.Command {
 			"A copy of its root leaves /proc, /sys and /dev empty, but for /dev/shm.",
 		Example: "  forkyard cp ./repo $box:/task\n  forkyard cp $box:/task/report.xml .",
 		Args:    cobra.ExactArgs(2),
-	}, func(ctx context.Context, s *session, args []string) error {
+	}
+	sandbox := containerFlag(cmd)
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		fromID, from := splitPlace(args[0])
 		toID, to := splitPlace(args[1])
 		if (fromID == "") == (toID == "") {
@@ -43,11 +45,11 @@ func cpCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case toID != "" && from == "-":
-			return s.Sandbox(id).Upload(ctx, to, s.in, 0)
+			return sandbox(s, id).Upload(ctx, to, s.in, 0)
 		case fromID != "" && to == "-":
-			return s.Sandbox(id).Download(ctx, from, s.out)
+			return sandbox(s, id).Download(ctx, from, s.out)
 		}
-		c := &copier{box: s.Sandbox(id), bar: s.progress("Copying", size), firstNames: map[string]string{}}
+		c := &copier{box: sandbox(s, id), bar: s.progress("Copying", size), firstNames: map[string]string{}}
 		transfer := c.download
 		if toID != "" {
 			transfer = c.upload

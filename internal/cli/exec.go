@@ -24,6 +24,12 @@ import (
 
 var passesStatus = map[string]string{runsPrograms: "yes"}
 
+// containerFlag returns what gives the handle that a command's calls are to use.
+func containerFlag(cmd *cobra.Command) func(s *session, id string) *client.Sandbox {
+	name := cmd.Flags().String("container", "", "the `SERVICE` of a sandbox from a compose file (main, default or the only one by default)")
+	return func(s *session, id string) *client.Sandbox { return s.Sandbox(id).In(*name) }
+}
+
 func commandFlags(cmd *cobra.Command, req *api.ExecRequest) {
 	cmd.Flags().VarP((*pairsFlag)(&req.Env), "env", "e", "set a variable (repeatable)")
 	cmd.Flags().StringVarP(&req.User, "user", "u", "", "run as this user")
@@ -44,6 +50,7 @@ func execCommand() *cobra.Command {
 		return fmt.Errorf("%w; if that is meant for the command, put -- before the command: forkyard exec ID -- ls -l", err)
 	})
 	commandFlags(cmd, req)
+	sandbox := containerFlag(cmd)
 	cmd.Flags().StringVar(&req.Shell, "shell", "", "carry on with the directory and variables of the last script with this `NAME`")
 	cmd.Flags().Func("key", "the command's `ID`; a repeat with it gives the first result, and runs nothing", func(key string) error {
 		req.Target, req.CheckKey = &api.Target{Key: key}, true
@@ -76,7 +83,7 @@ func execCommand() *cobra.Command {
 			req.Timeout = durationpb.New(*timeout)
 		}
 		if req.Background {
-			result, err := s.Sandbox(args[0]).Exec(ctx, req, client.Output{})
+			result, err := sandbox(s, args[0]).Exec(ctx, req, client.Output{})
 			if err != nil {
 				return err
 			}
@@ -86,11 +93,11 @@ func execCommand() *cobra.Command {
 			return errors.New("a repeat with --key would send stdin again; add --no-stdin")
 		}
 		if !s.json {
-			return s.interact(ctx, s.Sandbox(args[0]), req, *tty)
+			return s.interact(ctx, sandbox(s, args[0]), req, *tty)
 		}
 		var stdout, stderr strings.Builder
 		quiet := &session{Client: s.Client, in: s.in, out: &stdout, err: &stderr, json: true}
-		err := quiet.interact(ctx, s.Sandbox(args[0]), req, *tty)
+		err := quiet.interact(ctx, sandbox(s, args[0]), req, *tty)
 		status, ran := errors.AsType[exitStatus](err)
 		interrupted := api.KindOf(err) == api.Interrupted
 		timedOut := api.KindOf(err) == api.CommandTimeout
@@ -160,8 +167,9 @@ func shellCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1), ValidArgsFunction: complete(sandboxIDs), Annotations: passesStatus,
 	}
 	commandFlags(cmd, req)
+	sandbox := containerFlag(cmd)
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
-		return s.shell(ctx, s.Sandbox(args[0]), req)
+		return s.shell(ctx, sandbox(s, args[0]), req)
 	})
 }
 

@@ -16,16 +16,18 @@ import (
 )
 
 func forwardCommand() *cobra.Command {
-	return define(&cobra.Command{
+	cmd := &cobra.Command{
 		Use: "forward ID [LOCAL:]PORT", Short: "Reach a port inside a sandbox through a port on this machine's loopback",
 		Args: cobra.ExactArgs(2), ValidArgsFunction: complete(sandboxIDs),
-	}, func(ctx context.Context, s *session, args []string) error {
+	}
+	sandbox := containerFlag(cmd)
+	return define(cmd, func(ctx context.Context, s *session, args []string) error {
 		local, remote, _ := strings.Cut(args[1], ":")
 		port, err := strconv.ParseUint(cmp.Or(remote, local), 10, 16)
 		if err != nil {
 			return fmt.Errorf("%q names no port", args[1])
 		}
-		box := s.Sandbox(args[0])
+		box := sandbox(s, args[0])
 		if _, err := box.Get(ctx); err != nil {
 			return err
 		}

@@ -76,6 +76,9 @@ func (s *session) printPastLogs(ctx context.Context, req *api.ListRequest) error
 
 func printEntry(w io.Writer, entry *api.LogEntry, subject string) {
 	facts := outcomeOf(entry)
+	if entry.Container != "" {
+		facts = append(facts, "container "+entry.Container)
+	}
 	if entry.Sandbox != subject {
 		facts = append(facts, "in "+entry.Sandbox)
 	}

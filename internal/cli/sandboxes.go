@@ -22,15 +22,27 @@ const parallel = 16
 
 func createCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "create [IMAGE]", Short: "Start a sandbox from an image, and print its id",
-		Example: "  box=$(forkyard create --label run=r1 --network open)",
+		Use: "create [IMAGE]", Short: "Start a sandbox from an image or a compose file, and print its id",
+		Example: "  box=$(forkyard create --label run=r1 --network open)\n  task=$(forkyard create --compose docker-compose.yaml)",
 		Args:    cobra.MaximumNArgs(1), ValidArgsFunction: complete(imageNames),
 	}
 	options := startFlags(cmd)
 	// Off, as most images' CMD is a shell, or the task itself. Turn it on for an image whose services must run before the first command.
 	// Nothing was measured. journal/image-builds.md has how a wrong guess here changes a reward.
 	start := cmd.Flags().Bool("start", false, "run the image's ENTRYPOINT and CMD in the background, as docker run -d does")
+	compose := cmd.Flags().StringArray("compose", nil, "run this `FILE`'s services as its containers, and wait for their health checks (repeatable)")
+	cmd.MarkFlagsMutuallyExclusive("compose", "start")
 	return define(cmd, func(ctx context.Context, s *session, args []string) error {
+		if len(*compose) > 0 {
+			if len(args) > 0 {
+				return errors.New("give either an image or --compose")
+			}
+			box, err := s.CreateCompose(ctx, *compose, options())
+			if err != nil {
+				return err
+			}
+			return s.print(started(box), row(box.ID))
+		}
 		if err := s.expandGrafts(ctx, options().Grafts); err != nil {
 			return err
 		}

@@ -47,9 +47,6 @@ func checkTarget(target *api.Target) error {
 	if target == nil {
 		return invalid("the call names no sandbox")
 	}
-	if target.Container != "" {
-		return invalid("the sandbox has no container %.80q", target.Container)
-	}
 	return cmp.Or(checkKey(target.Key), checkID("sandbox", target.Sandbox))
 }
 
@@ -131,6 +128,9 @@ func inherit(base, change *api.Spec) *api.Spec {
 		}
 		if from.GetStartup() != nil {
 			spec.Startup = nil // merging would join the lists
+		}
+		if len(from.GetContainers()) > 0 {
+			spec.Containers = nil
 		}
 		if from.GetSaveEvery() != nil {
 			spec.SaveEvery = nil

@@ -15,7 +15,7 @@ import (
 
 const probeEvery = 3 * time.Second
 
-// serveDial is Guest.Dial as a WebSocket, for clients that lack HTTP/2. The query may give a `generation`.
+// serveDial is Guest.Dial as a WebSocket, for clients that lack HTTP/2. The query may give a `generation` and a `container`.
 //
 // Our first message is a Failure in JSON, which is empty if the port is connected. All others
 // are binary and carry the connection's bytes. An empty one from the client ends what it sends.
@@ -33,7 +33,7 @@ func (g *Gateway) serveDial(w http.ResponseWriter, r *http.Request) {
 	}
 	defer socket.Close()
 
-	conn, err := g.self.SandboxAt(r.PathValue("sandbox"), generation).Dial(r.Context(), uint16(port))
+	conn, err := g.self.SandboxAt(r.PathValue("sandbox"), generation).In(r.URL.Query().Get("container")).Dial(r.Context(), uint16(port))
 	if err != nil {
 		failure, _ := protojson.Marshal(api.FailureOf(err))
 		_ = socket.WriteMessage(websocket.TextMessage, failure) // there is nobody else to tell

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
+	"github.com/forkyard/forkyard/internal/gateway/compose"
 	"github.com/forkyard/forkyard/internal/gateway/docker"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
 	"github.com/forkyard/forkyard/internal/wire"
@@ -20,7 +21,7 @@ const selfPatience = 45 * time.Second
 // dockerPatience outlasts an outage of etcd that hosts ride out.
 const dockerPatience = 10 * time.Minute
 
-// startE2B makes the E2B and Docker layers and the image builder. They call the gateway as any client
+// startE2B makes the E2B, Docker and Compose layers and the image builder. They call the gateway as any client
 // does, on a loopback port of their own, so they get the same checks and the same retries.
 func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Options) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -43,7 +44,7 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 		return err
 	}
 	g.self, g.docker = self, docker.New(ctx, strict, keys, g.ledger.Level)
-	g.builder = builder.New(self)
+	g.builder, g.compose = builder.New(self), compose.New(self)
 	g.e2b = e2b.New(ctx, e2b.Config{Client: self, Builder: g.builder, APIKeys: keys, Options: options})
 	go func() {
 		defer self.Close()

@@ -66,8 +66,8 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 	if req.Spec.GetRestrictions() != nil && g.ledger.Level() < level.Four {
 		return nil, invalid("dropping a capability, or no-new-privileges, needs `forkyard raise-level`")
 	}
-	if len(req.Spec.GetContainers()) > 0 {
-		return nil, invalid("a sandbox cannot have several containers")
+	if err := checkForkOfContainers(req, g.ledger.Level()); err != nil {
+		return nil, err
 	}
 	if req.GetReplaces() != nil {
 		if err := (replacement{g, req}).check(); err != nil {
@@ -195,7 +195,16 @@ func (g *Gateway) source(ctx context.Context, req *api.ForkRequest) (source, err
 	if req.GetReplaces() != nil {
 		return replacement{g, req}.source(ctx)
 	}
-	if name := req.GetImage(); name != "" {
+	name := req.GetImage()
+	if containers := req.Spec.GetContainers(); len(containers) > 0 {
+		main, _ := req.Spec.ContainerIndex("") // or else the first
+		image, err := g.imageToStart(ctx, containers[main].Image)
+		if err != nil {
+			return source{}, err
+		}
+		return source{image, &api.Spec{Image: image.Name}, nil, wish{host: req.Host}}, nil
+	}
+	if name != "" {
 		image, err := g.imageIf(ctx, name, req.OnlyIf)
 		if api.KindOf(err) == api.NotFound {
 			image, err = g.imageToStart(ctx, name)

@@ -22,6 +22,9 @@ func (g *Gateway) firstGeneration(ctx context.Context, req *api.ForkRequest) (ui
 func isAsAsked(child *ledger.Sandbox, asked *api.Spec) bool {
 	has, wanted := inherit(child.Spec, nil), inherit(child.Spec, asked)
 	wanted.Network, wanted.Services = has.Network, has.Services
+	if wanted.HasContainersOf(has) { // a repeat has built its images under new names
+		wanted.Containers = has.Containers
+	}
 	return child.Destroyed || proto.Equal(has, wanted)
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/forkyard/forkyard/api/apiconnect"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/builder"
+	"github.com/forkyard/forkyard/internal/gateway/compose"
 	"github.com/forkyard/forkyard/internal/gateway/console"
 	"github.com/forkyard/forkyard/internal/gateway/docker"
 	"github.com/forkyard/forkyard/internal/gateway/e2b"
@@ -58,6 +59,7 @@ type Gateway struct {
 	placer    *placer
 	e2b       *e2b.Handler
 	docker    *docker.Handler
+	compose   *compose.Service
 	// self reaches this gateway as any client does.
 	self    *client.Client
 	builder *builder.Builder
@@ -147,6 +149,8 @@ func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	mux.Handle(path, g.guard(g.tickets.stamp(handler)))
 	path, handler = apiconnect.NewGuestHandler(guest{g, make(readSlots, maxLargeReads)}, options)
 	mux.Handle(path, g.guard(g.tickets.stamp(chargeBodies(handler))))
+	path, handler = apiconnect.NewComposeHandler(composeService{g.compose}, options)
+	mux.Handle(path, g.guard(g.tickets.stamp(handler)))
 	mux.Handle("GET /dial/{sandbox}/{port}", g.guard(http.HandlerFunc(g.serveDial)))
 	mux.Handle("GET /reach/{sandbox}", g.guard(http.HandlerFunc(g.serveReach)))
 	mux.Handle("GET /{$}", http.RedirectHandler(console.Path, http.StatusFound))

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -46,11 +47,15 @@ func cleanGrafts(grafts []*api.Graft) error {
 // graftedSource is source with the fork's grafts. A host makes a snapshot of that, unless there is one already.
 func (g *Gateway) graftedSource(ctx context.Context, req *api.ForkRequest) (source, error) {
 	from, err := g.source(ctx, req)
-	if err != nil || len(req.Grafts) == 0 {
+	ask := &api.GraftRequest{Onto: &api.Graft{Source: &api.Graft_Snapshot{Snapshot: req.GetSnapshot()}}, Grafts: req.Grafts}
+	if containers := req.Spec.GetContainers(); len(containers) > 0 {
+		ask.Grafts, ask.Containers = containerGrafts(containers), true
+	}
+	if err != nil || len(ask.Grafts) == 0 {
 		return from, err
 	}
 	err = cleanGrafts(req.Grafts)
-	for _, graft := range req.Grafts {
+	for _, graft := range ask.Grafts {
 		if name := graft.GetImage(); name != "" && err == nil {
 			_, err = g.imageToStart(ctx, name) // which pulls it
 		}
@@ -58,13 +63,12 @@ func (g *Gateway) graftedSource(ctx context.Context, req *api.ForkRequest) (sour
 	if err != nil {
 		return from, err
 	}
-	ask := &api.GraftRequest{Onto: &api.Graft{Source: &api.Graft_Snapshot{Snapshot: req.GetSnapshot()}}, Grafts: req.Grafts}
 	if image, ok := from.record.(*ledger.Image); ok {
 		ask.Onto.Source = &api.Graft_Image{Image: image.Name}
 	}
 	sources, id, err := g.ledger.ReadGraft(ctx, ask)
 	if err == nil {
-		err = checkImageDigests(sources, req.Digests)
+		err = cmp.Or(checkImageDigests(sources, req.Digests), checkNoneHasContainers(sources))
 	}
 	if err != nil {
 		return from, err

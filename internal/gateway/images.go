@@ -118,6 +118,9 @@ func (g *Gateway) ImportImage(ctx context.Context, in *connect.ClientStream[api.
 	if !in.Receive() {
 		return nil, cmp.Or(in.Err(), invalid("the image has no name"))
 	}
+	if len(in.Msg().Spec.GetContainers()) > 0 {
+		return nil, invalid("an imported image has no containers")
+	}
 	if err := cmp.Or(checkSpec(in.Msg().Spec), checkManifest(in.Msg().Manifest)); err != nil {
 		return nil, err
 	}

@@ -24,14 +24,14 @@ func (h *Host) Graft(ctx context.Context, req *api.GraftRequest) (*api.Empty, er
 	if err != nil {
 		return nil, err
 	}
-	err = h.graft(ctx, id, req.Grafts, sources)
+	err = h.graft(ctx, id, req, sources)
 	if errors.Is(err, ledger.ErrConflict) || api.KindOf(err) == api.Corrupt && h.anyMoved(ctx, sources) {
 		err = nil
 	}
 	return &api.Empty{}, err
 }
 
-func (h *Host) graft(ctx context.Context, id string, grafts []*api.Graft, sources []ledger.Record) error {
+func (h *Host) graft(ctx context.Context, id string, req *api.GraftRequest, sources []ledger.Record) error {
 	if err := h.snapshotRefusal(); err != nil {
 		return err
 	}
@@ -44,7 +44,13 @@ func (h *Host) graft(ctx context.Context, id string, grafts []*api.Graft, source
 	}
 	writer := h.scratch.NewWriter()
 	defer writer.Close()
-	manifest, err := sandbox.Graft(ctx, h.ledger.Level(), h.chunks, writer, roots[0], grafts, roots[1:])
+	var manifest *snapshot.Manifest
+	var err error
+	if req.Containers {
+		manifest, err = sandbox.ContainersDisk(ctx, h.chunks, writer, req.Grafts, roots[1:])
+	} else {
+		manifest, err = sandbox.Graft(ctx, h.ledger.Level(), h.chunks, writer, roots[0], req.Grafts, roots[1:])
+	}
 	if err != nil {
 		return err
 	}

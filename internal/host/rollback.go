@@ -67,6 +67,9 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 		if !snap.Spec.GetRestrictions().Include(b.record.Spec.GetRestrictions()) {
 			return api.Errorf(api.Invalid, "the snapshot's processes may have privileges that this sandbox has dropped")
 		}
+		if !snap.Spec.HasContainersOf(b.record.Spec) {
+			return api.Errorf(api.Invalid, "the snapshot has other containers than this sandbox; fork it instead")
+		}
 		if !snap.Root.Equal(passed) {
 			err = h.checkRollback(ctx, snap, b.record.Spec, req.Force)
 		}

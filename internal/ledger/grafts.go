@@ -9,6 +9,9 @@ import (
 // ReadGraft returns the records that a graft is made of, the one that it goes onto first, and the id of the snapshot that it makes.
 func (l *Ledger) ReadGraft(ctx context.Context, req *api.GraftRequest) (sources []Record, id string, err error) {
 	parts, read := []string{"graft"}, map[[2]string]Record{}
+	if req.Containers {
+		parts[0] = "containers"
+	}
 	for _, graft := range append([]*api.Graft{req.Onto}, req.Grafts...) {
 		name := [2]string{graft.GetSnapshot(), graft.GetImage()}
 		switch {

@@ -50,9 +50,11 @@ type CommandTable struct {
 	// From level 4 on.
 	Unreported *Unreported `protobuf:"bytes,200,opt,name=unreported,proto3" json:"unreported,omitempty"`
 	// From level 4 on: how many calls its owner has numbered.
-	Calls         uint64 `protobuf:"varint,230,opt,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Calls uint64 `protobuf:"varint,230,opt,name=calls,proto3" json:"calls,omitempty"`
+	// From level 4 on.
+	EndedContainers []*EndedContainer `protobuf:"bytes,250,rep,name=ended_containers,json=endedContainers,proto3" json:"ended_containers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommandTable) Reset() {
@@ -190,6 +192,67 @@ func (x *CommandTable) GetCalls() uint64 {
 	return 0
 }
 
+func (x *CommandTable) GetEndedContainers() []*EndedContainer {
+	if x != nil {
+		return x.EndedContainers
+	}
+	return nil
+}
+
+// An EndedContainer is one whose main command has exited.
+type EndedContainer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *api.ContainerStatus   `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// Some of its processes may have yet to be killed.
+	Ending        bool `protobuf:"varint,2,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedContainer) Reset() {
+	*x = EndedContainer{}
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedContainer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedContainer) ProtoMessage() {}
+
+func (x *EndedContainer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedContainer.ProtoReflect.Descriptor instead.
+func (*EndedContainer) Descriptor() ([]byte, []int) {
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EndedContainer) GetStatus() *api.ContainerStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *EndedContainer) GetEnding() bool {
+	if x != nil {
+		return x.Ending
+	}
+	return false
+}
+
 // Unreported is what the platform has taken from a sandbox since the last result that a caller was sent.
 type Unreported struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -201,7 +264,7 @@ type Unreported struct {
 
 func (x *Unreported) Reset() {
 	*x = Unreported{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +276,7 @@ func (x *Unreported) String() string {
 func (*Unreported) ProtoMessage() {}
 
 func (x *Unreported) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[1]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +289,7 @@ func (x *Unreported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreported.ProtoReflect.Descriptor instead.
 func (*Unreported) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Unreported) GetLostUs() int64 {
@@ -254,7 +317,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +329,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[2]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +342,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bound) GetMaxLostUs() int64 {
@@ -346,7 +409,7 @@ type CommandState struct {
 
 func (x *CommandState) Reset() {
 	*x = CommandState{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +421,7 @@ func (x *CommandState) String() string {
 func (*CommandState) ProtoMessage() {}
 
 func (x *CommandState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[3]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +434,7 @@ func (x *CommandState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandState.ProtoReflect.Descriptor instead.
 func (*CommandState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommandState) GetInfo() *api.CommandInfo {
@@ -578,7 +641,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +653,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[4]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +666,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ending) GetStatus() uint32 {
@@ -654,7 +717,7 @@ type OutputState struct {
 
 func (x *OutputState) Reset() {
 	*x = OutputState{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +729,7 @@ func (x *OutputState) String() string {
 func (*OutputState) ProtoMessage() {}
 
 func (x *OutputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[5]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +742,7 @@ func (x *OutputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputState.ProtoReflect.Descriptor instead.
 func (*OutputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutputState) GetStream() uint64 {
@@ -745,7 +808,7 @@ type InputState struct {
 
 func (x *InputState) Reset() {
 	*x = InputState{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +820,7 @@ func (x *InputState) String() string {
 func (*InputState) ProtoMessage() {}
 
 func (x *InputState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[6]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +833,7 @@ func (x *InputState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputState.ProtoReflect.Descriptor instead.
 func (*InputState) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InputState) GetStream() uint64 {
@@ -815,7 +878,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +890,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sandbox_command_state_proto_msgTypes[7]
+	mi := &file_internal_sandbox_command_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +903,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_sandbox_command_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mark) GetSession() uint32 {
@@ -868,7 +931,7 @@ var File_internal_sandbox_command_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\n" +
-	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\x8b\x04\n" +
+	"$internal/sandbox/command/state.proto\x12\x10forkyard.sandbox\x1a\x0eapi/yard.proto\"\xd9\x04\n" +
 	"\fCommandTable\x12:\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1e.forkyard.sandbox.CommandStateR\bcommands\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12\x1f\n" +
@@ -889,7 +952,11 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\n" +
 	"unreported\x18\xc8\x01 \x01(\v2\x1c.forkyard.sandbox.UnreportedR\n" +
 	"unreported\x12\x15\n" +
-	"\x05calls\x18\xe6\x01 \x01(\x04R\x05calls\"L\n" +
+	"\x05calls\x18\xe6\x01 \x01(\x04R\x05calls\x12L\n" +
+	"\x10ended_containers\x18\xfa\x01 \x03(\v2 .forkyard.sandbox.EndedContainerR\x0fendedContainers\"^\n" +
+	"\x0eEndedContainer\x124\n" +
+	"\x06status\x18\x01 \x01(\v2\x1c.forkyard.v1.ContainerStatusR\x06status\x12\x16\n" +
+	"\x06ending\x18\x02 \x01(\bR\x06ending\"L\n" +
 	"\n" +
 	"Unreported\x12\x17\n" +
 	"\alost_us\x18\x01 \x01(\x03R\x06lostUs\x12%\n" +
@@ -969,43 +1036,47 @@ func file_internal_sandbox_command_state_proto_rawDescGZIP() []byte {
 	return file_internal_sandbox_command_state_proto_rawDescData
 }
 
-var file_internal_sandbox_command_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_sandbox_command_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_sandbox_command_state_proto_goTypes = []any{
-	(*CommandTable)(nil),    // 0: forkyard.sandbox.CommandTable
-	(*Unreported)(nil),      // 1: forkyard.sandbox.Unreported
-	(*Bound)(nil),           // 2: forkyard.sandbox.Bound
-	(*CommandState)(nil),    // 3: forkyard.sandbox.CommandState
-	(*Ending)(nil),          // 4: forkyard.sandbox.Ending
-	(*OutputState)(nil),     // 5: forkyard.sandbox.OutputState
-	(*InputState)(nil),      // 6: forkyard.sandbox.InputState
-	(*Mark)(nil),            // 7: forkyard.sandbox.Mark
-	(*api.CommandInfo)(nil), // 8: forkyard.v1.CommandInfo
-	(*api.Exit)(nil),        // 9: forkyard.v1.Exit
-	(*api.Failure)(nil),     // 10: forkyard.v1.Failure
-	(*api.Stalled)(nil),     // 11: forkyard.v1.Stalled
-	(*api.LogEntry)(nil),    // 12: forkyard.v1.LogEntry
-	(*api.Keep)(nil),        // 13: forkyard.v1.Keep
+	(*CommandTable)(nil),        // 0: forkyard.sandbox.CommandTable
+	(*EndedContainer)(nil),      // 1: forkyard.sandbox.EndedContainer
+	(*Unreported)(nil),          // 2: forkyard.sandbox.Unreported
+	(*Bound)(nil),               // 3: forkyard.sandbox.Bound
+	(*CommandState)(nil),        // 4: forkyard.sandbox.CommandState
+	(*Ending)(nil),              // 5: forkyard.sandbox.Ending
+	(*OutputState)(nil),         // 6: forkyard.sandbox.OutputState
+	(*InputState)(nil),          // 7: forkyard.sandbox.InputState
+	(*Mark)(nil),                // 8: forkyard.sandbox.Mark
+	(*api.ContainerStatus)(nil), // 9: forkyard.v1.ContainerStatus
+	(*api.CommandInfo)(nil),     // 10: forkyard.v1.CommandInfo
+	(*api.Exit)(nil),            // 11: forkyard.v1.Exit
+	(*api.Failure)(nil),         // 12: forkyard.v1.Failure
+	(*api.Stalled)(nil),         // 13: forkyard.v1.Stalled
+	(*api.LogEntry)(nil),        // 14: forkyard.v1.LogEntry
+	(*api.Keep)(nil),            // 15: forkyard.v1.Keep
 }
 var file_internal_sandbox_command_state_proto_depIdxs = []int32{
-	3,  // 0: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
-	7,  // 1: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
-	1,  // 2: forkyard.sandbox.CommandTable.unreported:type_name -> forkyard.sandbox.Unreported
-	8,  // 3: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
-	5,  // 4: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
-	5,  // 5: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
-	6,  // 6: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
-	9,  // 7: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
-	10, // 8: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
-	11, // 9: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
-	4,  // 10: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
-	12, // 11: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
-	13, // 12: forkyard.sandbox.CommandState.keep:type_name -> forkyard.v1.Keep
-	2,  // 13: forkyard.sandbox.CommandState.bound:type_name -> forkyard.sandbox.Bound
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: forkyard.sandbox.CommandTable.commands:type_name -> forkyard.sandbox.CommandState
+	8,  // 1: forkyard.sandbox.CommandTable.marks:type_name -> forkyard.sandbox.Mark
+	2,  // 2: forkyard.sandbox.CommandTable.unreported:type_name -> forkyard.sandbox.Unreported
+	1,  // 3: forkyard.sandbox.CommandTable.ended_containers:type_name -> forkyard.sandbox.EndedContainer
+	9,  // 4: forkyard.sandbox.EndedContainer.status:type_name -> forkyard.v1.ContainerStatus
+	10, // 5: forkyard.sandbox.CommandState.info:type_name -> forkyard.v1.CommandInfo
+	6,  // 6: forkyard.sandbox.CommandState.stdout:type_name -> forkyard.sandbox.OutputState
+	6,  // 7: forkyard.sandbox.CommandState.stderr:type_name -> forkyard.sandbox.OutputState
+	7,  // 8: forkyard.sandbox.CommandState.stdin:type_name -> forkyard.sandbox.InputState
+	11, // 9: forkyard.sandbox.CommandState.exit:type_name -> forkyard.v1.Exit
+	12, // 10: forkyard.sandbox.CommandState.failure:type_name -> forkyard.v1.Failure
+	13, // 11: forkyard.sandbox.CommandState.stalled:type_name -> forkyard.v1.Stalled
+	5,  // 12: forkyard.sandbox.CommandState.ending:type_name -> forkyard.sandbox.Ending
+	14, // 13: forkyard.sandbox.CommandState.entry:type_name -> forkyard.v1.LogEntry
+	15, // 14: forkyard.sandbox.CommandState.keep:type_name -> forkyard.v1.Keep
+	3,  // 15: forkyard.sandbox.CommandState.bound:type_name -> forkyard.sandbox.Bound
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_sandbox_command_state_proto_init() }
@@ -1019,7 +1090,7 @@ func file_internal_sandbox_command_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sandbox_command_state_proto_rawDesc), len(file_internal_sandbox_command_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

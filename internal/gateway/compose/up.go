@@ -1,0 +1,210 @@
+package compose
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/client"
+)
+
+const (
+	// A health check is tried far more often than its file says, so that nobody waits longer than the service takes.
+	firstPause, longestPause = 20 * time.Millisecond, time.Second
+	// anyOutput is because Docker has no limit on a container's log. Only the end of it is kept.
+	anyOutput = 1 << 62
+	// keptOutput is how much of a health check's goes into an error.
+	keptOutput = 500
+)
+
+// A starting is one call of Up.
+type starting struct {
+	box *client.Sandbox
+	// reached has a channel for each container and condition, which is closed once that is met.
+	reached map[step]chan struct{}
+}
+
+type step struct {
+	container string
+	condition api.Dependency_Condition
+}
+
+// Up is Compose.Up, without its signs of life.
+func (s *Service) Up(ctx context.Context, req *api.UpRequest) error {
+	u := &starting{box: s.yard.SandboxAt(req.Target.Sandbox, req.Target.Generation), reached: map[step]chan struct{}{}}
+	info, err := u.box.Get(ctx)
+	if err != nil {
+		return err
+	}
+	containers := info.Spec.GetContainers()
+	mustComplete := map[string]bool{}
+	for _, c := range containers {
+		for condition := range api.Dependency_Condition_name {
+			u.reached[step{c.Name, api.Dependency_Condition(condition)}] = make(chan struct{})
+		}
+		for _, d := range c.DependsOn {
+			mustComplete[d.Container] = mustComplete[d.Container] || d.Condition == api.Dependency_COMPLETED
+		}
+	}
+	if req.OnlyChecked {
+		containers = onlyChecked(containers, mustComplete)
+	}
+	all, during := errgroup.WithContext(ctx)
+	for _, c := range containers {
+		all.Go(func() error { return ofService(c.Name, u.bringUp(during, c, mustComplete[c.Name])) })
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	for _, c := range containers { // it may have failed while the others were starting
+		status, err := u.status(ctx, c)
+		if err == nil && status.ExitCode != 0 {
+			err = exited(status)
+		}
+		if err != nil {
+			return ofService(c.Name, err)
+		}
+	}
+	return nil
+}
+
+// onlyChecked is described in api.UpRequest.
+func onlyChecked(containers []*api.Container, mustComplete map[string]bool) (checked []*api.Container) {
+	needed := map[string]bool{}
+	for _, c := range slices.Backward(containers) {
+		if needed[c.Name] || mustComplete[c.Name] || len(c.Startup.GetHealthCheck()) > 0 {
+			checked = append(checked, c)
+			for _, d := range c.DependsOn {
+				needed[d.Container] = true
+			}
+		}
+	}
+	return checked
+}
+
+func (u *starting) bringUp(ctx context.Context, c *api.Container, mustComplete bool) error {
+	for _, d := range c.DependsOn {
+		select {
+		case <-u.reached[step{d.Container, d.Condition}]:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if err := u.start(ctx, c); err != nil {
+		return err
+	}
+	close(u.reached[step{c.Name, api.Dependency_STARTED}])
+	if len(c.Startup.GetHealthCheck()) > 0 {
+		if err := u.awaitHealth(ctx, c, mustComplete); err != nil {
+			return err
+		}
+	}
+	close(u.reached[step{c.Name, api.Dependency_HEALTHY}])
+	if mustComplete {
+		if err := u.awaitCompletion(ctx, c); err != nil {
+			return err
+		}
+	}
+	close(u.reached[step{c.Name, api.Dependency_COMPLETED}])
+	return nil
+}
+
+func (u *starting) status(ctx context.Context, c *api.Container) (*api.ContainerStatus, error) {
+	all, err := u.box.Containers(ctx)
+	if i := slices.IndexFunc(all, func(status *api.ContainerStatus) bool { return status.Name == c.Name }); i >= 0 {
+		return all[i], nil
+	}
+	return nil, cmp.Or(err, api.Errorf(api.Incompatible, "its host does not know of it"))
+}
+
+// start gives all calls for one state the same key, so two at once start one command.
+func (u *starting) start(ctx context.Context, c *api.Container) error {
+	if status, err := u.status(ctx, c); err != nil || status.State != api.ContainerStatus_WAITING {
+		return err
+	}
+	req := &api.ExecRequest{
+		Target: &api.Target{Key: fmt.Sprintf("main-%s-%d", c.Name, u.box.Generation())},
+		Argv:   c.Main(), Tag: api.MainTag, Background: true, MaxOutput: anyOutput, KeepStdin: c.StdinOpen,
+	}
+	if c.Tty {
+		req.Pty = &api.Window{}
+	}
+	_, err := u.box.In(c.Name).Exec(ctx, req, client.Output{})
+	return err
+}
+
+func exited(status *api.ContainerStatus) error {
+	return invalid("it has exited with %d%s", status.ExitCode, showing("Its output ends with", status.Output))
+}
+
+func showing(what, output string) string {
+	if output = strings.TrimSpace(strings.ToValidUTF8(output, "")); output == "" {
+		return ""
+	}
+	return ". " + what + ":\n" + output + "\n"
+}
+
+// awaitHealth counts the time that the container has had, and not that of a clock which runs through faults and pauses.
+func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplete bool) error {
+	timeout := time.Duration(c.Startup.HealthTimeoutMs) * time.Millisecond
+	patience := time.Duration(c.Startup.HealthPatienceMs) * time.Millisecond
+	check := &api.ExecRequest{Argv: c.Startup.HealthCheck, Timeout: durationpb.New(timeout), Unlogged: true, Keep: &api.Keep{Head: keptOutput}}
+	for given := time.Duration(0); ; {
+		result, failure := u.box.In(c.Name).Exec(ctx, check, client.Output{})
+		said := string(result.Stdout) + string(result.Stderr)
+		switch kind := api.KindOf(failure); {
+		case failure == nil && result.Exit.Code == 0:
+			return nil
+		case kind == api.Invalid || kind == api.CommandTimeout: // its program may not be there yet
+			said += api.FailureOf(failure).Message
+		case failure != nil:
+			return failure
+		}
+		status, err := u.status(ctx, c)
+		switch {
+		case err != nil:
+			return err
+		case status.State == api.ContainerStatus_EXITED && status.ExitCode == 0 && mayComplete:
+			return nil
+		case status.State == api.ContainerStatus_EXITED:
+			return exited(status)
+		case given >= patience:
+			return invalid("its health check has not passed in %v%s%s", patience, showing("The check says", said), showing("Its output ends with", status.Output))
+		}
+		pause := min(firstPause+given/20, longestPause)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		took := time.Duration(result.Exit.GetTiming().GetRunUs())*time.Microsecond - result.Exit.GetStalled().Excused()
+		given += pause + max(took, 0)
+	}
+}
+
+// awaitCompletion has no limit, as Docker has none.
+func (u *starting) awaitCompletion(ctx context.Context, c *api.Container) error {
+	for {
+		status, err := u.status(ctx, c)
+		switch {
+		case err != nil:
+			return err
+		case status.State == api.ContainerStatus_EXITED && status.ExitCode == 0:
+			return nil
+		case status.State != api.ContainerStatus_RUNNING || status.Command == "":
+			return exited(status)
+		}
+		result, err := u.box.AttachFromNow(ctx, status.Command, client.Output{Stdout: io.Discard, Stderr: io.Discard, Leaves: true})
+		if result.Exit == nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/gateway/compose"
+	"github.com/forkyard/forkyard/internal/ledger"
+	"github.com/forkyard/forkyard/internal/level"
+)
+
+// composeService implements the Compose service.
+type composeService struct{ *compose.Service }
+
+func (s composeService) Up(ctx context.Context, req *api.UpRequest, out *connect.ServerStream[api.Empty]) error {
+	if err := checkTarget(req.Target); err != nil {
+		return err
+	}
+	defer keepAlive(out.Send, &api.Empty{}).close()
+	return s.Service.Up(ctx, req)
+}
+
+// checkForkOfContainers is for any fork, and passes one that gives no containers.
+func checkForkOfContainers(req *api.ForkRequest, at level.Level) error {
+	switch containers := req.Spec.GetContainers(); {
+	case len(containers) == 0:
+		return nil
+	case at < level.Four:
+		return invalid("a sandbox with containers needs `forkyard raise-level`")
+	case req.Source != nil || len(req.Grafts) > 0:
+		return invalid("a sandbox with containers is made of their images alone, and takes no other source and no grafts")
+	default:
+		return api.CheckContainers(containers)
+	}
+}
+
+// containerGrafts returns what makes the disk of a sandbox with containers. sandbox.ContainersDisk describes them.
+func containerGrafts(containers []*api.Container) (grafts []*api.Graft) {
+	for _, c := range containers {
+		image := &api.Graft_Image{Image: c.Image}
+		grafts = append(grafts, &api.Graft{Path: api.ContainerRoot(c.Name), Source: image, SourcePath: "/"})
+		for _, m := range c.Mounts {
+			volume := &api.Graft{Path: api.VolumeRoot(m.Volume), Source: image}
+			if !m.NoCopy {
+				volume.SourcePath = m.Path
+			}
+			grafts = append(grafts, volume)
+		}
+	}
+	return grafts
+}
+
+// checkNoneHasContainers is for the sources of a graft. A path in one with containers would be the whole disk's, where the sidecars' secrets are.
+func checkNoneHasContainers(sources []ledger.Record) error {
+	for _, source := range sources {
+		var spec *api.Spec
+		switch record := source.(type) {
+		case *ledger.Image:
+			spec = record.Spec
+		case *ledger.Snapshot:
+			spec = record.Spec
+		}
+		if len(spec.GetContainers()) > 0 {
+			return invalid("a snapshot or an image with containers cannot give or take a graft, nor be a container's image; copy the files instead")
+		}
+	}
+	return nil
+}
