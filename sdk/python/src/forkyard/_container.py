@@ -27,7 +27,7 @@ from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
-from . import _wire
+from . import _wire, types
 from ._grading import clean_up, whole
 from ._retries import Call, GraderRetries
 from ._transport import Delays
@@ -59,7 +59,7 @@ _LABEL_SOURCE = "forkyard.prepared.sandbox"
 LIFE = 24 * 3600
 #: A process forks a snapshot for this long before it checks the task's files and image again.
 _REMEMBERED = 600
-_QUEUE = 600
+QUEUE = 600
 #: The errors that a sandbox can bring on itself. All others are faults of the cluster.
 _OWN_ERRORS = (AlreadyExists, CommandTimeout, Invalid, LimitExceeded, NotFound, OutOfMemory)
 _KILLED, _CANNOT_RUN, _NO_PROGRAM = 137, 126, 127
@@ -142,6 +142,8 @@ class Trial:
     """One trial's sandbox."""
 
     box: AsyncSandbox
+    #: The container that its commands go to, if its sandbox has any.
+    main: str | None = None
 
     def __init__(self, container: Container, labels: Mapping[str, str]) -> None:
         self.container = container
@@ -178,13 +180,21 @@ class Trial:
             prepare: Runs in `box` before the ENTRYPOINT, in one of the trials only unless `shared` is false.
         """
         if shared:
-            await self._fork(task, _digest(task, identity, self.container, no_cache), prepare, no_cache)
+            await self._fork(task, _digest(task, identity, self._settings(), no_cache), prepare, no_cache)
         else:
             await self._prepare(await self._build(task, no_cache), prepare)
+        await self._start_rest()
+        self._begin_timing()
+
+    def _settings(self) -> object:
+        return self.container
+
+    async def _start_rest(self) -> None:
+        """Starts what must not run before the snapshot."""
         argv, checks = await self._startup()
         if argv and not checks:
-            await self._start_unchecked(argv)
-        self._begin_timing()
+            command = await self._run_entrypoint(argv)
+            await self._give_head_start(command.id, command.pid)
 
     async def restore(self, snapshot: str) -> None:
         """Starts the sandbox as a fork of that snapshot."""
@@ -220,31 +230,20 @@ class Trial:
     async def _fork_from(self, snapshot: str) -> None:
         c, labels = self.container, {**self._labels, _LABEL_PREPARED: "", _LABEL_SOURCE: ""}
         (self.box,) = await self.yard.snapshot(snapshot).fork(
-            labels=labels,
-            ttl=LIFE,
-            queue=_QUEUE,
-            services=c.services,
-            cpus=c.cpus,
-            memory_mb=c.memory_mb,
-            disk_mb=c.disk_mb,
+            labels=labels, ttl=LIFE, queue=QUEUE, services=c.services, **self._fork_limits()
         )
 
+    def _fork_limits(self) -> _wire.Message:
+        return {"cpus": self.container.cpus, "memory_mb": self.container.memory_mb, "disk_mb": self.container.disk_mb}
+
     async def _build(self, task: str, no_cache: bool) -> tuple[str, str]:
-        """Returns the image's name, and what identifies its content."""
-        c = self.container
-        text = _wire.path_text(c.dockerfile.read_bytes()) if c.dockerfile else f"FROM {c.image}"
-        files = await asyncio.to_thread(_describe_files, c.context)
-        name = f"task/{re.sub(r'[^A-Za-z0-9_.-]', '-', task)[:100]}:{_digest(text, files, c.args, c.target)}"
-        image = await self.yard.build_image(
-            name, c.context, dockerfile=text, args=c.args, target=c.target, no_cache=no_cache
-        )
-        return name, image.digest
+        return await build_image(self.yard, task, self.container, no_cache)
 
     async def _find_or_prepare(
         self, key: str, image: tuple[str, str], prepare: Callable[[], Awaitable[None]] | None
     ) -> str:
         label = {_LABEL_PREPARED: _digest(key, image)}
-        needed_until = datetime.now(timezone.utc) + timedelta(seconds=2 * (_REMEMBERED + _QUEUE))
+        needed_until = datetime.now(timezone.utc) + timedelta(seconds=2 * (_REMEMBERED + QUEUE))
         for found in await self.yard.snapshots(labels=label):
             # Somebody may have forked it to look at it, and what they saved has inherited the label.
             if found.labels.get(_LABEL_SOURCE) == found.sandbox and found.expires and found.expires > needed_until:
@@ -260,7 +259,7 @@ class Trial:
             image[0],
             labels=self._labels,
             ttl=LIFE,
-            queue=_QUEUE,
+            queue=QUEUE,
             cpus=c.cpus,
             memory_mb=c.memory_mb,
             disk_mb=c.disk_mb,
@@ -280,16 +279,19 @@ class Trial:
             for check in checks:
                 await self._await_health(check)
 
+    async def _note_start(self) -> SandboxInfo:
+        info = await self.box.info()
+        self._first_epoch, self.workdir = info.epoch, info.spec.workdir
+        self._made_ns = int(info.saved.at.timestamp() * 1e9) if info.saved.at else 0
+        return info
+
     async def _startup(self) -> tuple[list[str], list[Healthcheck]]:
         """Returns what the container runs, unless that only idles, and the checks that say when it is ready."""
-        info = await self.box.info()
-        c, image, self._first_epoch = self.container, info.spec.startup, info.epoch
-        self.workdir = info.spec.workdir
+        c, image = self.container, (await self._note_start()).spec.startup
         if c.entrypoint is None:
             argv = [*image.entrypoint, *(image.cmd if c.command is None else c.command)]
         else:
             argv = [*c.entrypoint, *(c.command or ())]
-        self._made_ns = int(info.saved.at.timestamp() * 1e9) if info.saved.at else 0
         own = Healthcheck(shlex.join(image.health_check), image.health_timeout_ms / 1e3, image.health_patience_ms / 1e3)
         checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
         if not argv or _IDLING.fullmatch(" ".join(argv)):
@@ -304,16 +306,19 @@ class Trial:
         request = _command(argv) | {"env": dict(c.env), "maxOutput": 1 << 62, "keepStdin": c.stdin_open}
         return await self.box._start(request | ({"pty": {}} if c.tty else {}))
 
-    async def _start_unchecked(self, argv: list[str]) -> None:
+    async def _give_head_start(self, command: str, pid: int | None, container: str | None = None) -> None:
         """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
-        command, given = await self._run_entrypoint(argv), 0.0
+        given, look = 0.0, f'tr "\\0" " " </proc/{pid}/cmdline'
         while given < _HEAD_START:  # not by our clock, which runs through a pause
-            now = await self.box.exec(f'tr "\\0" " " </proc/{command.pid}/cmdline', user="0", logged=False)
+            now = Result(_CANNOT_RUN, b"", b"")
+            with contextlib.suppress(Invalid):  # its image has no shell, or its container has ended
+                now = await self.box.exec(look, user="0", container=container, logged=False)
             if _IDLING.fullmatch(now.stdout.strip()):
                 return
-            if all(running.command != command.id for running in await self.box.commands()):
-                if (await command.wait()).exit_code != 0:
-                    raise NotReady(f"the container's command has failed:\n{await self.box.log()}")
+            if all(running.command != command for running in await self.box.commands()):
+                if (await self.box.command(command).wait()).exit_code != 0:
+                    whose = f"the command of {container}" if container else "the container's command"
+                    raise NotReady(f"{whose} has failed:\n{await self.box.log()}")
                 return
             await asyncio.sleep(0.1)
             given += 0.1 + _time_had(now)
@@ -324,7 +329,12 @@ class Trial:
             took = check.timeout
             with contextlib.suppress(CommandTimeout):
                 result = await self.box.exec(
-                    check.script, timeout=check.timeout, cwd=check.cwd, env=self.container.env, logged=False
+                    check.script,
+                    timeout=check.timeout,
+                    cwd=check.cwd,
+                    env=self.container.env,
+                    container=self.main,
+                    logged=False,
                 )
                 if result.exit_code == 0:
                     return
@@ -377,6 +387,16 @@ class Trial:
             raise
         finally:
             self.open_calls -= 1
+
+    async def default_user(self) -> str:
+        return (await self._defaults()).user
+
+    async def default_workdir(self) -> str:
+        return (await self._defaults()).workdir
+
+    async def _defaults(self) -> types.Spec | types.Container:
+        spec = (await self.box.info()).spec
+        return next((container for container in spec.containers if container.name == self.main), spec)
 
     def after_image(self, ns: int) -> int:
         """Returns the time for an upload of a file that was modified then.
@@ -463,18 +483,21 @@ class Trial:
         key: str | None = None,
         grading: bool = False,
         repeatable: bool = True,
+        container: str | None = None,
     ) -> Result:
         """Runs a command as `docker exec` would: a program that is killed or cannot start has an exit code.
 
         It raises faults, CommandTimeout, and LimitExceeded if `max_output` is given.
         With `grading` it has a bound on lost time. If it is also `repeatable`, `box` may be another one afterwards.
         """
+        container = container or self.main
         call: Call = functools.partial(
             AsyncSandbox.exec,
             command=command,
             stdin=stdin,
             key=key,
-            env={**self.container.env, **(env or {})},
+            env={**self.container.env, **(env or {})} if container == self.main else env,
+            container=container,
             cwd=cwd,
             user=user,
             timeout=timeout,
@@ -575,6 +598,15 @@ class Trial:
                     info = await box.info()
             if info:
                 self._check_usage(info)
+
+
+async def build_image(yard: AsyncClient, task: str, c: Container, no_cache: bool) -> tuple[str, str]:
+    """Returns the image's name, and what identifies its content."""
+    text = _wire.path_text(c.dockerfile.read_bytes()) if c.dockerfile else f"FROM {c.image}"
+    files = await asyncio.to_thread(_describe_files, c.context)
+    name = f"task/{re.sub(r'[^A-Za-z0-9_.-]', '-', task)[:100]}:{_digest(text, files, c.args, c.target)}"
+    image = await yard.build_image(name, c.context, dockerfile=text, args=c.args, target=c.target, no_cache=no_cache)
+    return name, image.digest
 
 
 def _describe_files(directory: Path | None) -> str:

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import dataclasses
 import errno
+import functools
 import itertools
 import os
 import posixpath
@@ -78,6 +79,7 @@ async def upload(
     owner: str | None = None,
     public: bool = False,
     retime: Callable[[int], int] = int,
+    container: str | None = None,
 ) -> None:
     """WriteArchiveRequest in api/yard.proto says what `links` does. `retime` changes times, which are in nanoseconds.
 
@@ -94,7 +96,15 @@ async def upload(
     path = _wire.encode(_wire.path_bytes(destination))
     generation = 0
     while piece := await asyncio.to_thread(lambda: _wire.encode(next(pieces, b""))):
-        sent = box._call("Guest/WriteArchive", generation=generation, path=path, tar=piece, user=owner, links=links)
+        sent = box._call(
+            "Guest/WriteArchive",
+            generation=generation,
+            path=path,
+            tar=piece,
+            user=owner,
+            links=links,
+            container=container,
+        )
         generation = box._observe(await sent)
 
 
@@ -152,12 +162,12 @@ def _pieces(entries: Iterable[_Entry]) -> Iterator[bytes]:
     yield bytes(piece)
 
 
-async def download(box: AsyncSandbox, source: str, destination: Path) -> list[str]:
+async def download(box: AsyncSandbox, source: str, destination: Path, container: str | None = None) -> list[str]:
     """Trusts nothing in the sandbox: it writes only beneath destination, and leaves no link that leads out of it."""
-    info = await box.stat(source)
+    info = await box.stat(source, container=container)
     if stat.S_ISLNK(info.mode):
         try:
-            info = await box.stat(source + "/.")
+            info = await box.stat(source + "/.", container=container)
         except Invalid:  # it leads to a file
             info = dataclasses.replace(info, mode=stat.S_IFREG | 0o644, modified=None)
     if not stat.S_ISDIR(info.mode):
@@ -166,12 +176,12 @@ async def download(box: AsyncSandbox, source: str, destination: Path) -> list[st
             destination.parent.mkdir(parents=True, exist_ok=True)
             return destination.open("wb")
 
-        await _download_file(box, source, create, info)
+        await _download_file(box, container, source, create, info)
         return []
     destination.mkdir(parents=True, exist_ok=True)
     top = os.open(destination, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        return await _Download(box, source, top).run(info)
+        return await _Download(box, container, source, top).run(info)
     finally:
         os.close(top)
 
@@ -183,8 +193,9 @@ class _Download:
     may have left links. So every path is walked a name at a time from the top's descriptor, and follows no link.
     """
 
-    def __init__(self, box: AsyncSandbox, source: str, top: int) -> None:
-        self._box, self._source, self._top = box, source, top
+    def __init__(self, box: AsyncSandbox, container: str | None, source: str, top: int) -> None:
+        self._box, self._container, self._source, self._top = box, container, source, top
+        self._stat = functools.partial(box.stat, container=container)
         self._left_out: list[str] = []
         self._made: set[tuple[int, int]] = set()  # by device and inode
 
@@ -220,7 +231,7 @@ class _Download:
                     with contextlib.suppress(PermissionError):  # it was there already, and is somebody else's
                         os.fchmod(directory, info.mode & 0o755 | 0o700)
         if self._left_out:  # it may be the whole directory that has gone, or the sandbox
-            await self._box.stat(self._source)
+            await self._stat(self._source)
         return self._left_out
 
     def _remote(self, path: _Names) -> str:
@@ -229,13 +240,13 @@ class _Download:
     async def _list_on_disk(self, parent: _Names) -> list[FileInfo]:
         """In a copy of the root, the directories that are not on the disk are empty, but for /dev/shm, which is."""
         try:
-            return await self._box.listdir(self._remote(parent))
+            return await self._box.listdir(self._remote(parent), container=self._container)
         except Invalid:
             if parent not in (("dev",), ("proc",), ("sys",)):
                 raise
         if parent != ("dev",):
             return []
-        return [dataclasses.replace(await self._box.stat(self._remote(("dev", "shm"))), name="shm")]
+        return [dataclasses.replace(await self._stat(self._remote(("dev", "shm"))), name="shm")]
 
     async def _list(self, parent: _Names) -> list[FileInfo]:
         """An older host lists U+FFFD for bytes that are not UTF-8. Only a file that is so called can be asked for."""
@@ -247,7 +258,7 @@ class _Download:
                 self._left_out.append(remote)
                 continue
             try:
-                entries[name] = await self._box.stat(remote) if _NOT_UTF8 in name else entry
+                entries[name] = await self._stat(remote) if _NOT_UTF8 in name else entry
             except NotFound:
                 self._left_out.append(remote)
         return list(entries.values())
@@ -318,13 +329,11 @@ class _Download:
             with self._replacing(path) as directory:
                 return open(os.open(path[-1], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=directory), "wb")
 
-        await _download_file(self._box, self._remote(path), create, info)
+        await _download_file(self._box, self._container, self._remote(path), create, info)
 
 
 async def real_path(box: AsyncSandbox, path: str) -> str:
     """Follows a path's links, up to the 40 that Linux would."""
-    if not path.startswith("/"):
-        path = f"{(await box.info()).spec.workdir}/{path}"
     done, rest, links = "/", path.split("/"), 0
     while rest and links < 40:
         parent, done = done, posixpath.normpath(posixpath.join(done, rest.pop(0)))
@@ -341,8 +350,10 @@ def _stays_inside(target: str, depth: int) -> bool:
     return not target.startswith("/") and _NOT_UTF8 not in target and ups <= depth and parts[:ups] == [".."] * ups
 
 
-async def _download_file(box: AsyncSandbox, source: str, create: Callable[[], IO[bytes]], info: FileInfo) -> None:
-    async with contextlib.aclosing(box._read_pieces(source)) as pieces:
+async def _download_file(
+    box: AsyncSandbox, container: str | None, source: str, create: Callable[[], IO[bytes]], info: FileInfo
+) -> None:
+    async with contextlib.aclosing(box._read_pieces(source, container=container)) as pieces:
         data = await anext(pieces, None)  # first, so that a missing file leaves nothing here
         with create() as file:
             while data is not None:

@@ -35,6 +35,8 @@ class Follower:
         self._target = command._sandbox._target(command.id if method == "Exec" else None)
         self._target["generation"] = command._generation or self._target["generation"]
         self._request = dict(request, target=self._target)
+        if "container" in request:
+            self._target["container"] = self._request.pop("container")
         if "snapshot" in request:
             self._request["snapshotLabels"] = command._sandbox._client._run_labels
         self._call = command._sandbox._history.begin(EXEC, self._target, request) if method == "Exec" else None

@@ -41,7 +41,7 @@ def clean_up(transport: Transport, removal: Awaitable[object]) -> Awaitable[None
         try:
             await removal
         except ForkyardError as error:
-            log.warning("a grader's fork or snapshot is left to expire: %s", error)
+            log.warning("a temporary sandbox, snapshot or image could not be removed: %s", error)
 
     task = asyncio.create_task(remove())
     transport._undoing.add(task)

@@ -159,6 +159,7 @@ def _log_entry(entry: Message) -> LogEntry:
         result=result(exit, base64.b64decode(entry.get("stdout", "")), base64.b64decode(entry.get("stderr", ""))),
         seconds=int(exit.get("timing", {}).get("runUs", 0)) / 1e6 if "exit" in entry else None,
         error=f"it was interrupted, as {reason}" if reason else entry.get("error", ""),
+        container=entry.get("container", ""),
     )
 
 

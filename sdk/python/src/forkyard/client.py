@@ -12,7 +12,9 @@ from contextlib import aclosing
 from pathlib import Path
 from typing import IO, Any
 
-from . import _copy, _wire
+from . import _compose, _copy, _wire
+from ._compose import ComposeFiles
+from ._grading import clean_up
 from ._history import Surplus
 from ._keys import derived_key, key_or_new
 from ._shared import shared_transport
@@ -112,8 +114,9 @@ class AsyncClient(Uncopied):
 
     async def create(
         self,
-        image: str = "base",
+        image: str | None = None,
         *,
+        compose: ComposeFiles | None = None,
         key: str | None = None,
         files: Grafts | None = None,
         mounts: Grafts | None = None,
@@ -138,9 +141,11 @@ class AsyncClient(Uncopied):
         queue: float | None = None,
         auth: Login | None = None,
     ) -> AsyncSandbox:
-        """Starts a sandbox from an image. One that the cluster lacks is pulled, if its name begins with a registry.
+        """Starts a sandbox from an image, `base` by default. One that names its registry is pulled if need be.
 
         Args:
+            compose: In place of an image, a compose file. Each service is a container of the one sandbox, and the call
+                returns once their health checks have passed. `env`, `user` and `cwd` are the default container's.
             key: A call with the same key, source, grafts and labels returns the same sandboxes, from any process.
             files: By path, a snapshot whose file or directory at that path replaces this one's. If it has none
                 there, neither has the sandbox. Nothing is copied, and writes are the sandbox's own.
@@ -163,7 +168,10 @@ class AsyncClient(Uncopied):
             queue: Seconds to wait for room before raising Refused.
             auth: A user name and a password to pull with, in place of the cluster's.
         """
-        if auth:
+        if compose is not None and (image or files or mounts):
+            raise Invalid("a sandbox from a compose file takes no image, files or mounts")
+        image = "base" if image is None else image
+        if auth and compose is None:
             await pull(self._transport, image, auth)
         spec = present(
             limits=limits(cpus, memory_mb, disk_mb, processes, cpu_weight, open_files),
@@ -175,8 +183,37 @@ class AsyncClient(Uncopied):
             services=encode_services(services),
             saveEvery=duration(save_every),
         )
+        if compose is not None:
+            if auth:
+                raise Invalid("`auth` is for one registry; give it to `prefetch` with the compose file's images first")
+            return await self._create_containers(compose, spec, labels, ttl, host, queue, key)
         source = present(image=image, count=1, grafts=encode_grafts(files, mounts), digests=digests_of(files, mounts))
         return (await self._fork(source, spec, labels, ttl, host, queue, key))[0]
+
+    async def _create_containers(
+        self,
+        compose: ComposeFiles,
+        spec: Message,
+        labels: Strings | None,
+        ttl: float | None,
+        host: str | None,
+        queue: float | None,
+        key: str | None,
+    ) -> AsyncSandbox:
+        services, box = await _compose.read(self._transport, compose, os.environ), None
+        scoped = None if key is None else derived_key(key_or_new(key), services)
+        try:
+            async with _compose.resolved(self, services) as resolved:
+                (box,) = await self._fork(
+                    {"count": 1}, _compose.laid_over(resolved, spec), labels, ttl, host, queue, scoped
+                )
+            await _compose.up(box)
+        except BaseException as error:
+            may_ask_again = key is not None and isinstance(error, Unavailable | asyncio.CancelledError)
+            if box and not may_ask_again:
+                await clean_up(self._transport, box.destroy())
+            raise
+        return box
 
     async def pause(
         self,

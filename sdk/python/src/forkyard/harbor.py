@@ -20,11 +20,13 @@ from harbor.environments.options import EnvironmentOptions
 from harbor.models.task.config import HealthcheckConfig, NetworkMode, NetworkPolicy
 from pydantic import Field
 
-from . import _compose, _copy
+from . import _copy
+from ._compose_trial import ComposeTrial, read_services, trial_of
 from ._container import IDLE, Container, Healthcheck, NotReady, Trial, Unsupported, is_fault
 from .errors import CommandTimeout, ForkyardError, Invalid, NotFound
 from .sandbox import AsyncSandbox, Egress
 
+_MAIN = "main"
 #: The faults that trials have met, by their ids. A separate verifier must not score what such a trial has left.
 _faults: dict[object, ForkyardError] = {}
 #: The functions in which Harbor sets up or runs an agent. Any other phase counts as a verifier's, so that a release
@@ -69,6 +71,7 @@ class ForkyardEnvironment(BaseEnvironment):
     def capabilities(self) -> EnvironmentCapabilities:
         return EnvironmentCapabilities(
             disable_internet=True,
+            docker_compose=True,
             dynamic_network_policy=True,
             network_allowlist=True,
             network_allowlist_hostnames=True,
@@ -89,9 +92,13 @@ class ForkyardEnvironment(BaseEnvironment):
             raise SystemExit("FORKYARD_URL is not set: run `forkyard up`, and source the env file that it writes")
 
     def _validate_definition(self) -> None:
-        require_agent_environment_definition(self.environment_dir, docker_image=self.task_env_config.docker_image)
+        require_agent_environment_definition(
+            self.environment_dir,
+            docker_image=self.task_env_config.docker_image,
+            extra_docker_compose_paths=self.extra_docker_compose_paths,
+        )
 
-    def _container(self, force_build: bool) -> Container:
+    async def _new_trial(self, force_build: bool, labels: dict[str, str]) -> Trial:
         config, directory = self.task_env_config, self.environment_dir
         if self._host_mounts:
             raise Unsupported("mounts from the machine that runs Harbor")
@@ -108,13 +115,21 @@ class ForkyardEnvironment(BaseEnvironment):
             container = replace(container, image=config.docker_image)
         else:
             container = replace(container, context=directory, dockerfile=directory / "Dockerfile")
-        if (compose := directory / "docker-compose.yaml").exists():
-            text = _compose.load(compose.read_text())
-            # Harbor adds a service of this name, so any other is a second one.
-            text["services"] = {"main": {}, **(text.get("services") or {})}
-            variables = {**os.environ, **container.env, "CONTEXT_DIR": str(directory.resolve())}
-            container = _compose.apply(text, directory, variables, container)
-        return container
+        files = [
+            path for path in (directory / "docker-compose.yaml", *self.extra_docker_compose_paths) if path.exists()
+        ]
+        if not files:
+            return Trial(container, labels)
+        # This is Harbor's own file, beneath the task's.
+        main: dict[str, object] = {"command": IDLE}
+        if container.image:
+            main["image"] = "${PREBUILT_IMAGE_NAME}"
+        elif container.dockerfile and container.dockerfile.exists():
+            main["build"] = "${CONTEXT_DIR}"
+        variables = {**os.environ, **container.env, "CONTEXT_DIR": str(directory.resolve())}
+        variables |= {"PREBUILT_IMAGE_NAME": container.image} if container.image else {}
+        services = await read_services(files, directory, variables, {"services": {_MAIN: main}})
+        return trial_of(services, _MAIN, container, labels)
 
     async def start(self, force_build: bool) -> None:
         self._note_timeout()  # a separate verifier's sandbox has no part in it
@@ -126,7 +141,7 @@ class ForkyardEnvironment(BaseEnvironment):
         ]
         try:
             with self._translating():
-                self._trial = Trial(self._container(force_build), labels)
+                self._trial = await self._new_trial(force_build, labels)
                 await self._trial.start(
                     self.environment_name, identity, self._prepare, no_cache=force_build, shared=self.options.fork
                 )
@@ -231,16 +246,42 @@ class ForkyardEnvironment(BaseEnvironment):
         timeout_sec: int | None = None,
         user: str | int | None = None,
     ) -> ExecResult:
-        user = self._resolve_user(user)
+        cwd = cwd or self.task_env_config.workdir
+        return await self._exec(None, command, cwd, self._merge_env(env), timeout_sec, self._resolve_user(user))
+
+    async def service_exec(
+        self,
+        command: str,
+        *,
+        service: str | None = None,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        timeout_sec: int | None = None,
+        user: str | int | None = None,
+    ) -> ExecResult:
+        if self.is_main_service(service):
+            return await self.exec(command, cwd, env, timeout_sec, user)
+        return await self._exec(service, command, cwd, env, timeout_sec, user)
+
+    async def _exec(
+        self,
+        service: str | None,
+        command: str,
+        cwd: str | None,
+        env: dict[str, str] | None,
+        timeout_sec: int | None,
+        user: str | int | None,
+    ) -> ExecResult:
         try:
             with self._translating():
                 result = await self._started.exec(
                     command,
-                    cwd=cwd or self.task_env_config.workdir,
-                    env=self._merge_env(env),
+                    cwd=cwd,
+                    env=env,
                     timeout=timeout_sec or None,
                     user=None if user is None else str(user),
                     grading=self._is_grading(command),
+                    container=service,
                 )
         except CommandTimeout as error:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from error
@@ -262,7 +303,7 @@ class ForkyardEnvironment(BaseEnvironment):
             # The agent may have left a link to its answer there. It must not own them, yet the verifier must read them.
             verifier = self._resolve_user(None)
             if verifier is None:
-                verifier = (await box.info()).spec.user
+                verifier = await self._started.default_user()
             is_root = str(verifier).partition(":")[0] in ("", "0", "root")
             await _copy.upload(box, Path(source_dir), target_dir, links="REPLACE", owner="0", public=not is_root)
 
@@ -270,14 +311,25 @@ class ForkyardEnvironment(BaseEnvironment):
         """Follows the links in `target`, as Docker does: an agent that made an upload fail would escape its score."""
         retime = self._trial.after_image if self._trial else int
         if os.path.isdir(source):  # beneath it, only the image's are followed
-            await _copy.upload(box, Path(source), await _copy.real_path(box, target), retime=retime)
+            await _copy.upload(
+                box,
+                Path(source),
+                await _copy.real_path(box, target, await self._started.default_workdir()),
+                retime=retime,
+            )
         else:
             await _copy.upload(box, Path(source), target, links="FOLLOW", retime=retime)
 
     async def download_file(self, source_path: str, target_path: Path | str) -> None:
+        await self.service_download_file(source_path, target_path)
+
+    async def service_download_file(
+        self, source_path: str, target_path: Path | str, *, service: str | None = None
+    ) -> None:
         try:
             async with self._sandbox() as box:
-                left_out = await box.download(source_path, target_path)
+                container = None if self.is_main_service(service) else service
+                left_out = await box.download(source_path, target_path, container=container)
         except NotFound as error:
             raise FileNotFoundError(str(error)) from error
         if left_out:
@@ -285,6 +337,277 @@ class ForkyardEnvironment(BaseEnvironment):
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
         await self.download_file(source_dir, target_dir)
+
+    async def service_download_dir(
+        self, source_dir: str, target_dir: Path | str, *, service: str | None = None
+    ) -> None:
+        await self.service_download_file(source_dir, target_dir, service=service)
+
+    async def stop_service(self, service: str) -> None:
+        trial = self._started
+        if not isinstance(trial, ComposeTrial):
+            return await super().stop_service(service)
+        with self._translating():
+            await trial.stop_container(service)
+
+    async def _apply_network_policy(self, network_policy: NetworkPolicy) -> None:
+        async with self._sandbox() as box:
+            await box.update(network=_egress(network_policy))
+
+
+def _callers_in(package: str) -> list[str]:
+    """Returns the names of that package's functions that are on the stack."""
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    return [frame.f_code.co_name for frame in frames if frame.f_globals.get("__name__", "").startswith(package)]
+
+
+def _egress(policy: NetworkPolicy) -> Egress:
+    if policy.network_mode == NetworkMode.ALLOWLIST:
+        return list(policy.allowed_hosts)
+    return policy.network_mode == NetworkMode.PUBLIC
+
+
+def _healthcheck(config: HealthcheckConfig, cwd: str | None) -> Healthcheck:
+    patience = config.start_period_sec + config.retries * config.interval_sec
+    return Healthcheck(config.command, config.timeout_sec, patience, cwd)
+            whole = target if target.startswith("/") else f"{await self._started.default_workdir()}/{target}"
+            await _copy.upload(box, Path(source), await _copy.real_path(box, whole), retime=retime)
+        else:
+            container = replace(container, context=directory, dockerfile=directory / "Dockerfile")
+        files = [
+            path for path in (directory / "docker-compose.yaml", *self.extra_docker_compose_paths) if path.exists()
+        ]
+        if not files:
+            return Trial(container, labels)
+        # This is Harbor's own file, beneath the task's.
+        main: dict[str, object] = {"command": IDLE}
+        if container.image:
+            main["image"] = "${PREBUILT_IMAGE_NAME}"
+        elif container.dockerfile and container.dockerfile.exists():
+            main["build"] = "${CONTEXT_DIR}"
+        variables = {**os.environ, **container.env, "CONTEXT_DIR": str(directory.resolve())}
+        variables |= {"PREBUILT_IMAGE_NAME": container.image} if container.image else {}
+        services = await read_services(files, directory, variables, {"services": {_MAIN: main}})
+        return trial_of(services, _MAIN, container, labels)
+
+    async def start(self, force_build: bool) -> None:
+        self._note_timeout()  # a separate verifier's sandbox has no part in it
+        job = self.trial_paths.trial_dir.resolve().parent
+        labels = {"harbor.job": job.name, "harbor.task": self.environment_name, "harbor.trial": self.session_id}
+        identity = [
+            *(str(job), self.environment_id, self.options.prepare, self.task_env_config.workdir),
+            *(self._mount_targets(writable_only=True), self._enable_environment_dir_upload),
+        ]
+        try:
+            with self._translating():
+                self._trial = await self._new_trial(force_build, labels)
+                await self._trial.start(
+                    self.environment_name, identity, self._prepare, no_cache=force_build, shared=self.options.fork
+                )
+        except NotReady as error:
+            raise HealthcheckError(str(error)) from error
+        except (Unsupported, ForkyardError, OSError) as error:
+            raise SandboxBuildFailedError(str(error)) from error
+
+    async def _prepare(self) -> None:
+        await self._upload_environment_dir_after_start()
+        async with self._sandbox() as box:
+            if workdir := self.task_env_config.workdir:
+                await box.mkdir(workdir)
+        await self.ensure_dirs(self._mount_targets(writable_only=True))
+        if self.options.prepare:
+            result = await self.exec(self.options.prepare, user="root")
+            if result.return_code != 0:
+                raise Invalid(f"`prepare` ended with exit code {result.return_code}: {(result.stderr or '')[-2000:]}")
+
+    async def stop(self, delete: bool) -> None:
+        self._note_timeout()
+        trial, self._trial = self._trial, None
+        if trial is None:
+            return
+        try:
+            if hasattr(trial, "box"):
+                with contextlib.suppress(ForkyardError):  # a fault is remembered, for a separate verifier
+                    async with trial.guarded():
+                        pass
+            if trial.fault and self.context_id:
+                _faults[self.context_id] = trial.fault
+            with contextlib.suppress(ForkyardError, OSError):  # it is only an aid
+                if hasattr(trial, "box"):
+                    name = self.session_id.rpartition("__")[2]
+                    log = f"Sandbox {trial.box.id}\n{await trial.box.log()}\n"
+                    (self.trial_paths.trial_dir / f"forkyard-{name}.log").write_text(log)
+        finally:
+            await trial.stop(keep=not delete)
+        # Harbor leaves a step that has failed out of the mean. Only an error from here is the whole trial's.
+        if (fault := trial.fault or _faults.get(self.context_id)) and self.trial_paths.steps_dir.exists():
+            raise RuntimeRequestError(f"{fault.__class__.__name__}: {fault}") from fault
+
+    @contextlib.contextmanager
+    def with_default_user(self, user: str | int | None) -> Generator[None, None, None]:
+        """Harbor runs an agent or a verifier within this. Nothing else tells us which, or of a step's timeout."""
+        was_verifying = self._is_verifying
+        phases = _callers_in("harbor.trial.")
+        self._is_verifying |= bool(phases) and _AGENT_PHASES.isdisjoint(phases)
+        try:
+            with super().with_default_user(user):
+                yield
+        except asyncio.TimeoutError:
+            if self._trial:
+                self._trial.note_timeout()
+            raise
+        finally:
+            self._is_verifying = was_verifying
+
+    def _is_grading(self, command: str) -> bool:
+        """Harbor's helpers for directories and files also run commands while it verifies."""
+        is_verifying = self._is_verifying or bool(_callers_in("harbor.verifier."))
+        return is_verifying and not (_HOUSEKEEPING.fullmatch(command) or _callers_in("harbor.environments."))
+
+    def _note_timeout(self) -> None:
+        """An agent may run out of time between our calls. Harbor then writes that down before it verifies."""
+        record = self.trial_paths.exception_message_path
+        if not self._timeout_noted and record.exists() and "AgentTimeoutError" in record.read_text(errors="replace"):
+            self._timeout_noted = True
+            if self._trial:
+                self._trial.note_timeout()
+
+    @contextlib.contextmanager
+    def _translating(self) -> Iterator[None]:
+        """Gives a fault of the cluster the name that Harbor knows."""
+        self._note_timeout()
+        try:
+            if fault := _faults.get(self.context_id):
+                raise fault
+            yield
+        except ForkyardError as error:
+            if is_fault(error):
+                raise RuntimeRequestError(f"{error.__class__.__name__}: {error}") from error
+            raise
+
+    @property
+    def _started(self) -> Trial:
+        if self._trial is None or not hasattr(self._trial, "box"):
+            raise RuntimeRequestError("the environment is not running")
+        return self._trial
+
+    @contextlib.asynccontextmanager
+    async def _sandbox(self) -> AsyncIterator[AsyncSandbox]:
+        with self._translating():
+            async with self._started.guarded() as box:
+                yield box
+
+    async def exec(
+        self,
+        command: str,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        timeout_sec: int | None = None,
+        user: str | int | None = None,
+    ) -> ExecResult:
+        cwd = cwd or self.task_env_config.workdir
+        return await self._exec(None, command, cwd, self._merge_env(env), timeout_sec, self._resolve_user(user))
+
+    async def service_exec(
+        self,
+        command: str,
+        *,
+        service: str | None = None,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        timeout_sec: int | None = None,
+        user: str | int | None = None,
+    ) -> ExecResult:
+        if self.is_main_service(service):
+            return await self.exec(command, cwd, env, timeout_sec, user)
+        return await self._exec(service, command, cwd, env, timeout_sec, user)
+
+    async def _exec(
+        self,
+        service: str | None,
+        command: str,
+        cwd: str | None,
+        env: dict[str, str] | None,
+        timeout_sec: int | None,
+        user: str | int | None,
+    ) -> ExecResult:
+        try:
+            with self._translating():
+                result = await self._started.exec(
+                    command,
+                    cwd=cwd,
+                    env=env,
+                    timeout=timeout_sec or None,
+                    user=None if user is None else str(user),
+                    grading=self._is_grading(command),
+                    container=service,
+                )
+        except CommandTimeout as error:
+            raise RuntimeError(f"Command timed out after {timeout_sec} seconds") from error
+        if callback := self._output_callback():
+            if result.stdout:
+                await callback(result.stdout, "stdout")
+            if result.stderr:
+                await callback(result.stderr, "stderr")
+        return ExecResult(stdout=result.stdout, stderr=result.stderr, return_code=result.exit_code)
+
+    async def upload_file(self, source_path: Path | str, target_path: str) -> None:
+        async with self._sandbox() as box:
+            await self._upload(box, source_path, target_path)
+
+    async def upload_dir(self, source_dir: Path | str, target_dir: str) -> None:
+        async with self._sandbox() as box:
+            if target_dir.rstrip("/") != "/tests":
+                return await self._upload(box, source_dir, target_dir)
+            # The agent may have left a link to its answer there. It must not own them, yet the verifier must read them.
+            verifier = self._resolve_user(None)
+            if verifier is None:
+                verifier = await self._started.default_user()
+            is_root = str(verifier).partition(":")[0] in ("", "0", "root")
+            await _copy.upload(box, Path(source_dir), target_dir, links="REPLACE", owner="0", public=not is_root)
+
+    async def _upload(self, box: AsyncSandbox, source: Path | str, target: str) -> None:
+        """Follows the links in `target`, as Docker does: an agent that made an upload fail would escape its score."""
+        retime = self._trial.after_image if self._trial else int
+        if os.path.isdir(source):  # beneath it, only the image's are followed
+            await _copy.upload(
+                box,
+                Path(source),
+                await _copy.real_path(box, target, await self._started.default_workdir()),
+                retime=retime,
+            )
+        else:
+            await _copy.upload(box, Path(source), target, links="FOLLOW", retime=retime)
+
+    async def download_file(self, source_path: str, target_path: Path | str) -> None:
+        await self.service_download_file(source_path, target_path)
+
+    async def service_download_file(
+        self, source_path: str, target_path: Path | str, *, service: str | None = None
+    ) -> None:
+        try:
+            async with self._sandbox() as box:
+                container = None if self.is_main_service(service) else service
+                left_out = await box.download(source_path, target_path, container=container)
+        except NotFound as error:
+            raise FileNotFoundError(str(error)) from error
+        if left_out:
+            self.logger.debug(f"Left out of the download: {left_out[:20]}")
+
+    async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
+        await self.download_file(source_dir, target_dir)
+
+    async def service_download_dir(
+        self, source_dir: str, target_dir: Path | str, *, service: str | None = None
+    ) -> None:
+        await self.service_download_file(source_dir, target_dir, service=service)
+
+    async def stop_service(self, service: str) -> None:
+        trial = self._started
+        if not isinstance(trial, ComposeTrial):
+            return await super().stop_service(service)
+        with self._translating():
+            await trial.stop_container(service)
 
     async def _apply_network_policy(self, network_policy: NetworkPolicy) -> None:
         async with self._sandbox() as box:

@@ -9,7 +9,6 @@ import os
 import traceback
 import uuid
 from collections.abc import Mapping
-from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal, overload
 
@@ -29,7 +28,8 @@ from inspect_ai.util import (
 )
 from inspect_ai.util._sandbox._cli import SANDBOX_CLI
 
-from . import _compose
+from ._compose import name_of
+from ._compose_trial import read_services, trial_of
 from ._container import IDLE, Container, Trial, Unsupported
 from .client import AsyncClient
 from .errors import CommandTimeout, ForkyardError, LimitExceeded
@@ -53,9 +53,9 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
     A fault of the cluster is raised as a ForkyardError. Inspect shows no such error to the model, and fails the sample.
     """
 
-    def __init__(self, trial: Trial) -> None:
+    def __init__(self, trial: Trial, container: str | None = None) -> None:
         super().__init__()
-        self._trial = trial
+        self._trial, self._container = trial, container
         #: By pid, when the callers of `exec_remote` stop waiting.
         self._deadlines: dict[int, float] = {}
 
@@ -78,13 +78,13 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
             )
         variables = {f"SAMPLE_METADATA_{key.replace(' ', '_').upper()}": str(value) for key, value in metadata.items()}
         labels = {**_PROVIDER, "inspect.run": _RUN, "inspect.task": task_name}
-        trial = Trial(_container(config, {**os.environ, **variables}), labels)
+        trial, names = await _new_trial(config, {**os.environ, **variables}, labels)
         try:
             await trial.start(task_name, _evaluations.get(repr(config), _RUN))
         except BaseException:
             await _stop(trial)
             raise
-        return {"default": cls(trial)}
+        return {name: cls(trial, trial.main and name) for name in names}
 
     @classmethod
     async def sample_cleanup(
@@ -94,8 +94,7 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
         environments: dict[str, SandboxEnvironment],
         interrupted: bool,
     ) -> None:
-        for environment in environments.values():
-            trial = environment.as_type(cls)._trial
+        for trial in {environment.as_type(cls)._trial for environment in environments.values()}:
             try:
                 if not interrupted:
                     await _fail_unless_fair(trial)
@@ -110,6 +109,7 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
     async def connection(self, *, user: str | None = None) -> SandboxConnection:
         id = self._trial.box.id
         command = f"forkyard shell {id}" + (f" --user {user}" if user else "")
+        command += f" --container {self._container}" if self._container else ""
         return SandboxConnection(type="forkyard", command=command, container=id)
 
     async def exec(
@@ -138,6 +138,7 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
                 timeout=timeout,
                 grading=current_origin() == "scorer",
                 repeatable=repeatable,
+                container=self._container,
             )
         except CommandTimeout as error:
             raise TimeoutError(f"the command timed out after {timeout} seconds") from error
@@ -161,7 +162,10 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
 
     async def write_file(self, file: str, contents: str | bytes, *, user: str | None = None) -> None:
         command, cwd = ["/bin/sh", "-c", _WRITE, file], _cwd_for(file)
-        _check_file(await self._trial.exec(command, stdin=_bytes(contents), env=_FILE_ENV, cwd=cwd, user=user), file)
+        result = await self._trial.exec(
+            command, stdin=_bytes(contents), env=_FILE_ENV, cwd=cwd, user=user, container=self._container
+        )
+        _check_file(result, file)
 
     @overload
     async def read_file(self, file: str, text: Literal[True] = True, *, user: str | None = None) -> str: ...
@@ -172,7 +176,9 @@ class ForkyardSandboxEnvironment(SandboxEnvironment):
     async def read_file(self, file: str, text: bool = True, *, user: str | None = None) -> str | bytes:
         limit, cwd = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE, _cwd_for(file)
         try:
-            result = await self._trial.exec(["cat", "--", file], env=_FILE_ENV, cwd=cwd, user=user, max_output=limit)
+            result = await self._trial.exec(
+                ["cat", "--", file], env=_FILE_ENV, cwd=cwd, user=user, max_output=limit, container=self._container
+            )
         except LimitExceeded as error:
             raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None) from error
         _check_file(result, file)
@@ -209,23 +215,32 @@ async def _stop(trial: Trial, *, keep: bool = False) -> None:
         await trial.stop(keep=keep)
 
 
-def _container(config: SandboxEnvironmentConfigType | None, variables: Mapping[str, str]) -> Container:
-    """As with Inspect's Docker provider, only a compose file opens the network or runs the image's CMD."""
+async def _new_trial(
+    config: SandboxEnvironmentConfigType | None, variables: Mapping[str, str], labels: Mapping[str, str]
+) -> tuple[Trial, list[str]]:
+    """Also returns the names of its sandboxes, the default one first.
+
+    As with Inspect's Docker provider, only a compose file opens the network or runs the image's CMD.
+    """
     if config is None:
-        return Container(image="base", command=IDLE)
+        return Trial(Container(image="base", command=IDLE), labels), ["default"]
     if isinstance(config, ComposeConfig):
-        compose, directory = config.model_dump(by_alias=True, exclude_none=True), Path.cwd()
+        services = await read_services([], Path.cwd(), variables, config.model_dump(by_alias=True, exclude_none=True))
     elif not isinstance(config, str):
         raise Unsupported(f"a configuration of type {type(config).__name__}")
     elif is_dockerfile(config):
-        return Container(dockerfile=Path(config).resolve(), context=Path(config).resolve().parent, command=IDLE)
+        path = Path(config).resolve()
+        return Trial(Container(dockerfile=path, context=path.parent, command=IDLE), labels), ["default"]
     else:
-        compose, directory = _compose.load(Path(config).read_text()), Path(config).resolve().parent
-    container = _compose.apply(compose, directory, variables, Container(network=True))
-    if not (container.image or container.dockerfile):
-        raise Unsupported("a service with neither `image` nor `build`")
+        services = await read_services([Path(config)], Path(config).resolve().parent, variables)
+    by_name = {name_of(service): service for service in services}
+    marked = [name for name, service in by_name.items() if service.get("markedDefault") or len(services) == 1]
+    if (main := marked[-1] if marked else "default") not in by_name:
+        raise Unsupported("several services of which none is called `default` or has `x-default: true`")
     # A compose file cannot limit the disk, so the default one counts as set with its memory.
-    return replace(container, disk_mb=0) if container.memory_mb else container
+    base = Container(network=True, disk_mb=0 if "memoryMb" in by_name[main] else None)
+    trial = trial_of(services, main, base, labels)
+    return trial, [main, *(name for name in by_name if name != main)] if trial.main else ["default"]
 
 
 def _bytes(data: str | bytes | None) -> bytes:

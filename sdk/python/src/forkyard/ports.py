@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import json
 import struct
+import urllib.parse
 from socket import SO_LINGER, SOL_SOCKET
 from typing import TYPE_CHECKING
 
@@ -29,16 +30,18 @@ class AsyncForward:
     url: str
     _server: asyncio.Server
 
-    def __init__(self, sandbox: AsyncSandbox, remote_port: int) -> None:
+    def __init__(self, sandbox: AsyncSandbox, remote_port: int, container: str | None) -> None:
         #: Why the latest connection that failed did so. Its client sees only a reset.
         self.error: Exception | None = None
         self._sandbox = sandbox
-        self._remote_port = remote_port
+        self._remote_port, self._container = remote_port, container
         self._connections: set[asyncio.Task[None]] = set()
 
     @classmethod
-    async def _listen(cls, sandbox: AsyncSandbox, remote_port: int, local_port: int) -> AsyncForward:
-        self = cls(sandbox, remote_port)
+    async def _listen(
+        cls, sandbox: AsyncSandbox, remote_port: int, local_port: int, container: str | None
+    ) -> AsyncForward:
+        self = cls(sandbox, remote_port, container)
         self._server = await asyncio.start_server(self._accept, "127.0.0.1", local_port)
         self.port = self._server.sockets[0].getsockname()[1]
         self.url = f"http://127.0.0.1:{self.port}"
@@ -71,6 +74,8 @@ class AsyncForward:
         box = self._sandbox
         generation = max(box.generation, box._offered if box._lost_to_ports == box.generation else 0)
         path = f"/dial/{box.id}/{self._remote_port}?generation={generation}&half_close"
+        if self._container:
+            path += f"&container={urllib.parse.quote(self._container, safe='')}"
         try:
             async with await self._sandbox._transport.websocket(path) as socket:
                 first = await socket.receive()

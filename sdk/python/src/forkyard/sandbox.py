@@ -28,6 +28,7 @@ from .types import (
     GRADING_BOUND,
     Change,
     CommandInfo,
+    ContainerStatus,
     FileInfo,
     Image,
     Log,
@@ -135,6 +136,7 @@ class AsyncSandbox(Uncopied):
         env: Strings | None = None,
         cwd: str | None = None,
         user: str | None = None,
+        container: str | None = None,
         on_stdout: OnText | None = None,
         on_stderr: OnText | None = None,
         max_output: int | None = None,
@@ -156,8 +158,10 @@ class AsyncSandbox(Uncopied):
             key: The command's id in this sandbox. A call with it from any process gives this one's result, and runs
                 nothing. For another command that is AlreadyExists.
             keep: Only so many bytes from the head and the tail of each output, with a line between for the rest.
+            container: A service of the sandbox's compose file, here and in the calls on files. By default it is
+                `main`, or else `default`, or else the only one.
         """
-        fields = _setting(env, cwd, user) | present(maxOutput=max_output, snapshot=snapshot or None)
+        fields = _setting(env, cwd, user, container) | present(maxOutput=max_output, snapshot=snapshot or None)
         fields |= encode_bound(max_lost)
         if not logged:
             fields["unlogged"] = True
@@ -181,12 +185,18 @@ class AsyncSandbox(Uncopied):
         return await handle._finish("Exec", request, on_stdout, on_stderr)
 
     def shell(
-        self, name: str = "default", *, env: Strings | None = None, cwd: str | None = None, user: str | None = None
+        self,
+        name: str = "default",
+        *,
+        env: Strings | None = None,
+        cwd: str | None = None,
+        user: str | None = None,
+        container: str | None = None,
     ) -> AsyncShell:
         """Returns a user's shell of that name, with no call. It begins with `env` and `cwd` if it is new."""
         if not name:
             raise Invalid("a shell needs a name")
-        return AsyncShell(self, name, _setting(env, cwd, user))
+        return AsyncShell(self, name, _setting(env, cwd, user, container))
 
     async def start(
         self,
@@ -199,6 +209,7 @@ class AsyncSandbox(Uncopied):
         env: Strings | None = None,
         cwd: str | None = None,
         user: str | None = None,
+        container: str | None = None,
         # Off by default: ExecRequest.keep_stdin in api/yard.proto says why.
         keep_stdin: bool = False,
         pty: tuple[int, int] | None = None,
@@ -210,7 +221,7 @@ class AsyncSandbox(Uncopied):
         """
         window = pty and {"rows": pty[0], "cols": pty[1]}
         data, pieces = _input.split(stdin)
-        request = _command(command, timeout, data, key) | _setting(env, cwd, user) | {"unlogged": not logged}
+        request = _command(command, timeout, data, key) | _setting(env, cwd, user, container) | {"unlogged": not logged}
         request |= encode_bound(max_lost)
         started = await self._start(request | present(keepStdin=keep_stdin or bool(pieces), pty=window), key)
         if pieces:
@@ -231,6 +242,10 @@ class AsyncSandbox(Uncopied):
         """Lists the commands that are still running."""
         return [decode(CommandInfo, command) for command in (await self._list_commands()).get("commands", ())]
 
+    async def containers(self) -> list[ContainerStatus]:
+        """Says how the main command of each service of its compose file is doing."""
+        return [decode(ContainerStatus, status) for status in (await self._list_commands()).get("containers", ())]
+
     async def _list_commands(self) -> Message:
         target = self._target()
         with self._noting_loss(target), self._open_call():
@@ -245,45 +260,52 @@ class AsyncSandbox(Uncopied):
         """
         return _wire.log(await self._transport.call("Yard/GetLog", {"id": self.id, "host": self.host}))
 
-    async def forward(self, port: int, *, local_port: int = 0) -> AsyncForward:
+    async def forward(self, port: int, *, local_port: int = 0, container: str | None = None) -> AsyncForward:
         """Makes a TCP port on the sandbox's loopback reachable on this machine's, until the result is closed."""
         self._recovery.has_forwarded = True
-        return await AsyncForward._listen(self, port, local_port)
+        return await AsyncForward._listen(self, port, local_port, container)
 
-    async def upload(self, source: str | os.PathLike[str], destination: str) -> None:
+    async def upload(self, source: str | os.PathLike[str], destination: str, *, container: str | None = None) -> None:
         """Copies a local file to that path, or what is in a local directory into that directory.
 
         Modes, times and links are kept, and all belongs to the sandbox's default user. A link that the sandbox has
         made leads it nowhere: one on the way to the destination is `Invalid`, and any other is replaced.
         """
-        await _copy.upload(self, Path(source), destination)
+        await _copy.upload(self, Path(source), destination, container=container)
 
-    async def download(self, source: str, destination: str | os.PathLike[str]) -> list[str]:
+    async def download(
+        self, source: str, destination: str | os.PathLike[str], *, container: str | None = None
+    ) -> list[str]:
         """Copies a file to that local path, or what is in a directory into that local directory.
 
         Times are kept. Returns the paths that it has left out: devices, pipes, sockets, links that may lead out of the
         directory, and names that the local file system refuses, or takes for one that it has just been given.
         """
-        return await _copy.download(self, source, Path(destination))
+        return await _copy.download(self, source, Path(destination), container)
 
-    async def read(self, path: str, *, offset: int = 0, length: int | None = None) -> bytes:
+    async def read(
+        self, path: str, *, offset: int = 0, length: int | None = None, container: str | None = None
+    ) -> bytes:
         """Returns a file's bytes. If they change while a fault or a pause has cut the read, it raises Interrupted.
 
         So it does, once for each path, if a fault has harmed a background job. So do `stat` and `listdir`.
         """
         data = bytearray()
-        async for piece in self._read_pieces(path, offset, length):
+        async for piece in self._read_pieces(path, offset, length, container):
             data += piece
         return bytes(data)
 
-    async def _read_pieces(self, path: str, offset: int = 0, length: int | None = None) -> AsyncGenerator[bytes, None]:
+    async def _read_pieces(
+        self, path: str, offset: int = 0, length: int | None = None, container: str | None = None
+    ) -> AsyncGenerator[bytes, None]:
         """One stream reads one file, even if another takes its name meanwhile. So does the next, or it raises."""
         if offset < 0 or (length or 0) < 0:
             raise Invalid("an offset or a length cannot be negative; None reads to the end")
         if length == 0:  # to a host that means all, but the file must be there
-            async for _ in self._read_pieces(path, offset, 1):
+            async for _ in self._read_pieces(path, offset, 1, container):
                 pass
-        done, checksum, target, attempts = 0, 0, self._target(), self._transport.attempts()
+        done, checksum, attempts = 0, 0, self._transport.attempts()
+        target = self._target() | present(container=container)
         while length is None or done < length:
             request = present(target=target, offset=offset + done, length=length and length - done)
             request |= {"received": done, "checksum": checksum} | paths(path=path)
@@ -302,38 +324,46 @@ class AsyncSandbox(Uncopied):
             except Unavailable as error:
                 await attempts.failed(error)
 
-    async def write(self, path: str, data: bytes | str, *, mode: int | None = None, user: str | None = None) -> None:
+    async def write(
+        self,
+        path: str,
+        data: bytes | str,
+        *,
+        mode: int | None = None,
+        user: str | None = None,
+        container: str | None = None,
+    ) -> None:
         """Creates or replaces a file, and its parents as needed."""
         if mode == 0:
             raise Invalid("a file cannot be written with mode 0; use chmod")
         data = data.encode() if isinstance(data, str) else data
-        fields = paths(path=path) | {"mode": mode, "user": user}
+        fields = paths(path=path) | {"mode": mode, "user": user, "container": container}
         generation = 0
         for offset in range(0, len(data) or 1, _WRITE_SIZE):
             piece = _wire.encode(data[offset : offset + _WRITE_SIZE])
             fields |= {"data": piece, "offset": offset, "keep": offset > 0}
             generation = self._observe(await self._call("Guest/WriteFile", generation=generation, **fields))
 
-    async def stat(self, path: str) -> FileInfo:
+    async def stat(self, path: str, *, container: str | None = None) -> FileInfo:
         """Describes a path, without following a link."""
-        return _wire.file_info((await self._call("Guest/Stat", **paths(path=path)))["info"])
+        return _wire.file_info((await self._call("Guest/Stat", container=container, **paths(path=path)))["info"])
 
-    async def listdir(self, path: str) -> list[FileInfo]:
+    async def listdir(self, path: str, *, container: str | None = None) -> list[FileInfo]:
         """Describes what is in a directory. Names that are not UTF-8 are as in the `os` module, and can be read."""
-        listing = await self._call("Guest/ListDir", **paths(path=path))
+        listing = await self._call("Guest/ListDir", container=container, **paths(path=path))
         return [_wire.file_info(entry) for entry in listing.get("entries", ())]
 
-    async def mkdir(self, path: str) -> None:
+    async def mkdir(self, path: str, *, container: str | None = None) -> None:
         """Creates a directory, and its parents as needed."""
-        await self._call("Guest/MakeDir", **paths(path=path))
+        await self._call("Guest/MakeDir", container=container, **paths(path=path))
 
-    async def remove(self, path: str) -> None:
+    async def remove(self, path: str, *, container: str | None = None) -> None:
         """Deletes a file, or a directory and all in it."""
-        await self._call("Guest/Remove", **paths(path=path))
+        await self._call("Guest/Remove", container=container, **paths(path=path))
 
-    async def move(self, source: str, destination: str) -> None:
+    async def move(self, source: str, destination: str, *, container: str | None = None) -> None:
         """Renames a file or a directory."""
-        await self._call("Guest/Move", **paths(**{"from": source, "to": destination}))
+        await self._call("Guest/Move", container=container, **paths(**{"from": source, "to": destination}))
 
     async def info(self) -> SandboxInfo:
         """Reads the sandbox's record and what it now uses. This does not resume it."""
@@ -451,7 +481,8 @@ class AsyncSandbox(Uncopied):
         """A call that carries on earlier ones gives their `generation`, as a resume may have moved the handle's."""
         target = self._target(key) | {"generation": generation or self.generation}
         self._recovery.has_changed_network |= fields.get("network") is not None
-        call = self._history.begin(method, target, fields) if method in CHANGES else None
+        call = self._history.begin(method, target, dict(fields)) if method in CHANGES else None
+        target |= present(container=fields.pop("container", None))
         try:
             with self._noting_loss(target), self._counting_delay(method), self._open_call():
                 answer = await self._transport.call(method, present(target=target, **fields), slow=slow)
@@ -619,6 +650,7 @@ class AsyncSnapshot(Uncopied):
         env: Strings | None = None,
         cwd: str | None = None,
         user: str | None = None,
+        container: str | None = None,
         labels: Strings | None = None,
         network: Egress | None = None,
         services: Services | None = None,
@@ -641,7 +673,7 @@ class AsyncSnapshot(Uncopied):
             raise Invalid("a grader's stdin is text or bytes, as each attempt reads all of it")
 
         async def run(grader: AsyncSandbox) -> Result:
-            return await grader.exec(command, max_lost=max_lost, stdin=stdin, **setting)
+            return await grader.exec(command, max_lost=max_lost, stdin=stdin, container=container, **setting)
 
         return await _grading.grade(self, run, attempts, files, mounts, forking)
 
@@ -706,8 +738,8 @@ def egress(network: Egress | None) -> Message | None:
     return None if network is None else {"allow": [network] if isinstance(network, str) else list(network)}
 
 
-def _setting(env: Strings | None, cwd: str | None, user: str | None) -> Message:
-    return present(env=env and dict(env), workdir=cwd, user=user)
+def _setting(env: Strings | None, cwd: str | None, user: str | None, container: str | None) -> Message:
+    return present(env=env and dict(env), workdir=cwd, user=user, container=container)
 
 
 def _command(

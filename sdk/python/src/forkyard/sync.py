@@ -216,10 +216,16 @@ class Sandbox(_Twin[AsyncSandbox]):
         return Command(self._client, self._inner.command(id))
 
     def shell(
-        self, name: str = "default", *, env: Strings | None = None, cwd: str | None = None, user: str | None = None
+        self,
+        name: str = "default",
+        *,
+        env: Strings | None = None,
+        cwd: str | None = None,
+        user: str | None = None,
+        container: str | None = None,
     ) -> Shell:
         """Returns a user's shell of that name, with no call. It begins with `env` and `cwd` if it is new."""
-        return Shell(self._client, self._inner.shell(name, env=env, cwd=cwd, user=user))
+        return Shell(self._client, self._inner.shell(name, env=env, cwd=cwd, user=user, container=container))
 
     def rollback(self, snapshot: Snapshot | str, *, force: bool = False, key: str | None = None) -> None:
         """Replaces the sandbox's state with a snapshot's. It keeps its id. See `AsyncSandbox.rollback`."""
@@ -229,6 +235,7 @@ class Sandbox(_Twin[AsyncSandbox]):
     snapshot = _wrapping(AsyncSandbox.snapshot, lambda self, snapshot: Snapshot(self._client, snapshot))
     exec = _blocking(AsyncSandbox.exec)
     commands = _blocking(AsyncSandbox.commands)
+    containers = _blocking(AsyncSandbox.containers)
     log = _blocking(AsyncSandbox.log)
     forward = _wrapping(AsyncSandbox.forward, lambda _, forward: Forward(forward))
     upload = _blocking(AsyncSandbox.upload)

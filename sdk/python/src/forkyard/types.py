@@ -52,6 +52,18 @@ class Startup:
 
 
 @dataclass(frozen=True)
+class Container:
+    """One service of a sandbox's compose file, laid over its image."""
+
+    name: str
+    image: str
+    env: dict[str, str]
+    user: str
+    workdir: str
+    startup: Startup
+
+
+@dataclass(frozen=True)
 class Spec:
     """What snapshots and children inherit."""
 
@@ -65,6 +77,22 @@ class Spec:
     startup: Startup
     #: The "url" of each, and any "headers", without their values.
     services: dict[str, dict[str, object]]
+    #: `env`, `user` and `workdir` above are laid over those of the default one.
+    containers: list[Container] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class ContainerStatus:
+    """How the main command of one of a sandbox's containers is doing."""
+
+    name: str
+    #: One that has exited takes no commands, unless it is the default container. Its files can still be read.
+    state: Literal["waiting", "running", "exited"]
+    #: The id for `Sandbox.command`. It is empty for a container that only idles.
+    command: str
+    exit_code: int
+    #: The end of that command's two outputs.
+    output: str
 
 
 @dataclass(frozen=True)
@@ -83,6 +111,7 @@ class Usage:
     refused_forks: int = 0
     #: The most that `disk_bytes` has been since its fork, as far as its host has sampled it.
     peak_disk_bytes: int = 0
+    containers: list[ContainerStatus] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -183,6 +212,7 @@ class CommandInfo:
     argv: list[str]
     workdir: str
     pty: bool
+    container: str = ""
 
 
 @dataclass(frozen=True)
@@ -326,6 +356,7 @@ class LogEntry:
     seconds: float | None
     #: Why it was killed, was interrupted or could not start.
     error: str
+    container: str = ""
 
     def __str__(self) -> str:
         outcome = "failed" if self.error else "running"
@@ -333,6 +364,8 @@ class LogEntry:
             outcome = f"exit {self.result.exit_code} after {self.seconds:.3f}s"
         if self.result.stalled >= 0.001:
             outcome += f", stalled for {self.result.stalled:.3f}s"
+        if self.container:
+            outcome += f", container {self.container}"
         parts = ("$ ", self.command), ("| ", self.result.stdout), ("! ", self.result.stderr)
         notes = ("", self.error), ("", self.result.hint)
         lines = [
