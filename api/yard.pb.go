@@ -7323,7 +7323,7 @@ type SignalRequest struct {
 	// Off, as a script's shell would end and leave its children. Docker's layer turns it on. See journal/bugs/docker-main-process.md.
 	Alone bool `protobuf:"varint,4,opt,name=alone,proto3" json:"alone,omitempty"`
 	// The command is a container's main one, and has ended. Instead of `signal`, every process of the sandbox is killed, unless the
-	// container has been started again. It needs level 4.
+	// container has been started again. It needs level 4. With no command, it kills every process of the target's container.
 	EndsContainer bool `protobuf:"varint,220,opt,name=ends_container,json=endsContainer,proto3" json:"ends_container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

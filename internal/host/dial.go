@@ -31,7 +31,7 @@ func (g guest) Dial(ctx context.Context, stream *dialStream) error {
 		return errMoved
 	}
 	_, err = g.call(ctx, req.Target, func(in *instance) error {
-		conn, err := in.Dial(ctx, req.Port)
+		conn, err := in.Dial(ctx, req.Port, req.Target)
 		if err != nil {
 			return err
 		}

@@ -168,7 +168,7 @@ func (g guest) Attach(ctx context.Context, req *api.AttachRequest, out *connect.
 func (g guest) ReadFile(ctx context.Context, req *api.ReadFileRequest, out *connect.ServerStream[api.ReadFileResponse]) error {
 	_, err := g.call(ctx, req.Target, func(in *instance) error {
 		checksum := req.Checksum
-		return in.Files().ReadFile(ctx, req, func(data []byte) error {
+		return in.Files(req.Target).ReadFile(ctx, req, func(data []byte) error {
 			if err := g.mayAnswer(ctx); err != nil {
 				return err
 			}
@@ -205,7 +205,7 @@ func (g guest) Resize(ctx context.Context, req *api.ResizeRequest) (*api.GuestRe
 }
 
 func (g guest) WriteFile(ctx context.Context, req *api.WriteFileRequest) (*api.GuestResponse, error) {
-	return g.write(ctx, req.Target, &req.Data, func(ctx context.Context, in *instance) error { return in.Files().WriteFile(ctx, req) })
+	return g.write(ctx, req.Target, &req.Data, func(ctx context.Context, in *instance) error { return in.Files(req.Target).WriteFile(ctx, req) })
 }
 
 // write is change for a call that writes *body. That is charged to one pool while it waits, and to another until it has been written.
@@ -226,15 +226,15 @@ func (h *Host) write(ctx context.Context, target *api.Target, body *[]byte, fn f
 }
 
 func (g guest) MakeDir(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files().MakeDir(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files(req.Target).MakeDir(ctx, req) })
 }
 
 func (g guest) Remove(ctx context.Context, req *api.PathRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files().Remove(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files(req.Target).Remove(ctx, req) })
 }
 
 func (g guest) Move(ctx context.Context, req *api.MoveRequest) (*api.GuestResponse, error) {
-	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files().Move(ctx, req) })
+	return g.change(ctx, req.Target, func(ctx context.Context, in *instance) error { return in.Files(req.Target).Move(ctx, req) })
 }
 
 func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.ListCommandsResponse, err error) {
@@ -244,6 +244,7 @@ func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.L
 		res.Ended = in.Commands().ListEnded()
 		if in.Sandbox != nil {
 			res.StartedFrom = in.Sandbox.Commands().Numbers.StartedFrom()
+			res.Containers = in.Sandbox.Commands().Containers()
 		}
 		return err
 	})
@@ -252,7 +253,7 @@ func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.L
 
 func (g guest) Stat(ctx context.Context, req *api.PathRequest) (res *api.StatResponse, err error) {
 	generation, err := g.call(ctx, req.Target, func(in *instance) (err error) {
-		res, err = in.Files().Stat(ctx, req)
+		res, err = in.Files(req.Target).Stat(ctx, req)
 		return err
 	})
 	if err == nil {
@@ -263,7 +264,7 @@ func (g guest) Stat(ctx context.Context, req *api.PathRequest) (res *api.StatRes
 
 func (g guest) ListDir(ctx context.Context, req *api.PathRequest) (res *api.ListDirResponse, err error) {
 	generation, err := g.call(ctx, req.Target, func(in *instance) (err error) {
-		res, err = in.Files().ListDir(ctx, req)
+		res, err = in.Files(req.Target).ListDir(ctx, req)
 		return err
 	})
 	if err == nil {

@@ -169,10 +169,13 @@ func (all containers) openedOnDisk(opened []map[string]fds.Use) map[string]fds.U
 	return onDisk
 }
 
-// containerRoot returns a container's root with its volumes, or the disk's if the sandbox has no containers. It needs the sandbox to be resident.
-func (s *Sandbox) containerRoot(index int) *os.File { //nolint:unused // the calls on files are about to use it
+// containerRoot returns a container's root with its volumes, or the disk's if the sandbox has no containers. It is nil for a parked container.
+func (s *Sandbox) containerRoot(index int) *os.File {
 	if len(s.spec.Containers) == 0 {
 		return s.Disks.root
 	}
-	return s.current().jail.Containers()[index].Files()
+	if r := s.current(); r != nil {
+		return r.jail.Containers()[index].Files()
+	}
+	return nil
 }

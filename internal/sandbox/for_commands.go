@@ -48,12 +48,13 @@ func (s forCommands) DiskIsFull() (now, ever bool) {
 }
 
 // LookUpUser keeps the mount open while it reads. A read of /proc/1/environ calls it without the gate, so the sandbox may end meanwhile.
-func (s forCommands) LookUpUser(name string) (user files.User, err error) {
-	mount, err := s.Disks.root.SyscallConn()
+func (s forCommands) LookUpUser(container int, name string) (user files.User, err error) {
+	root := s.containerRoot(container)
+	mount, err := root.SyscallConn()
 	if err != nil {
 		return user, err
 	}
-	closed := mount.Control(func(uintptr) { user, err = s.Disks.rootFS().LookUpUser(name) })
+	closed := mount.Control(func(uintptr) { user, err = s.Disks.rootAt(root).LookUpUser(name) })
 	return user, cmp.Or(closed, err)
 }
 

@@ -3,36 +3,57 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"os"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/command"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
 	"github.com/forkyard/forkyard/internal/sandbox/files"
 )
 
-// Files serves the calls on the sandbox's files.
-func (s *Sandbox) Files() *files.Calls {
+// Files serves the calls on the sandbox's files, or on those of the container that target names.
+func (s *Sandbox) Files(target ...*api.Target) *files.Calls {
+	of := forFiles{Sandbox: s}
+	of.container, of.refusal = s.spec.ContainerIndex(cmp.Or(target...).GetContainer())
+	_, user, workdir := s.spec.Defaults(of.container)
 	return &files.Calls{
-		Sandbox: forFiles{s}, Host: s.rt.files, Turn: &s.fileTurn, User: s.spec.User, Workdir: s.spec.Workdir,
+		Sandbox: of, Host: s.rt.files, Turn: &s.fileTurn, User: user, Workdir: workdir,
 		Tree: s.Disks.tree, LeftImage: s.leftImage, GraftsLeftImage: s.graftsLeftImage,
 	}
 }
 
-// rootFS needs the gate.
-func (ds *Disks) rootFS() files.Root { return files.NewRoot(ds.root, ds.owner) }
+// rootFS is the whole disk. It needs the gate.
+func (ds *Disks) rootFS() files.Root { return ds.rootAt(ds.root) }
 
-// forFiles is a sandbox as package files sees it.
-type forFiles struct{ *Sandbox }
+// rootAt is for that, or for a container's root.
+func (ds *Disks) rootAt(root *os.File) files.Root {
+	if root != ds.root {
+		return files.NewRoot(root, ds.owner).WithVolumes()
+	}
+	return files.NewRoot(root, ds.owner)
+}
+
+// forFiles is a sandbox, or one of its containers, as package files sees it.
+type forFiles struct {
+	*Sandbox
+	container int
+	// refusal is set if there is no such container.
+	refusal error
+}
 
 func (s forFiles) BeginCall() (end func())  { return s.beginCall() }
 func (s forFiles) WatchCopy() (done func()) { return s.watchdog.watchCopy() }
 
 func (s forFiles) Call(ctx context.Context, key string, f func(context.Context, files.Root) error) error {
+	if s.refusal != nil {
+		return s.refusal
+	}
 	return s.call(ctx, func(ctx context.Context) error {
 		if err := s.commands.CatchUp(ctx); err != nil {
 			return err
 		}
 		return s.commands.Once(ctx, key, func(*command.Run) error {
-			err := f(ctx, s.Disks.rootFS())
+			err := f(ctx, s.Disks.rootAt(s.containerRoot(s.container)))
 			disk.AwaitChildren()
 			return cmp.Or(s.Disks.check(), err)
 		})

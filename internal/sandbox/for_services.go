@@ -11,6 +11,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
+	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/service"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 )
@@ -54,7 +55,8 @@ func (s forServices) name() error {
 	if len(s.spec.Services) == 0 {
 		return nil
 	}
-	err := s.Disks.rootFS().NameServices(slices.Sorted(maps.Keys(s.spec.Services)))
+	names := slices.Sorted(maps.Keys(s.spec.Services))
+	err := s.Disks.inEachRoot(func(_ int, root files.Root) error { return root.NameServices(names) })
 	if kind := api.KindOf(err); kind == api.Invalid || kind == api.NotFound {
 		s.warnings = append(slices.Clip(s.warnings), "its services have no names: "+api.FailureOf(err).Message)
 		return nil
@@ -62,10 +64,17 @@ func (s forServices) name() error {
 	return err
 }
 
-// listen returns nil for a sandbox with no services. It comes before a restore, which may connect.
-func (s forServices) listen(r *run) (*os.File, error) {
-	if len(s.spec.Services) == 0 {
-		return nil, nil
+// listen returns a listener in each of its networks, or none for a sandbox with no services. It comes before a restore, which may connect.
+// The caller closes them, even after an error.
+func (s forServices) listen(r *run) (listeners []*os.File, err error) {
+	for _, j := range r.jail.Containers() {
+		if len(s.spec.Services) > 0 && j.OwnsNetwork() {
+			listener, err := j.Network().ListenForServices()
+			if err != nil {
+				return listeners, err
+			}
+			listeners = append(listeners, listener)
+		}
 	}
-	return r.jail.Network().ListenForServices()
+	return listeners, nil
 }

@@ -103,15 +103,15 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	if err := s.setNetwork(r, network); err != nil {
 		return err
 	}
-	listener, err := forServices{s}.listen(r)
+	listeners, err := forServices{s}.listen(r)
+	defer func() {
+		for i := 0; err != nil && i < len(listeners); i++ {
+			closeFile(listeners[i])
+		}
+	}()
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if err != nil {
-			closeFile(listener)
-		}
-	}()
 	j.WrapThaws(func(thaw func()) { s.jobs.hideFreeze(r, thaw) })
 	j.Network().OnFenceReset(func() {
 		s.commands.NoteCut()
@@ -140,7 +140,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	s.move(launched)
 	s.jobs.reviewAgenda()
 	s.jobs.agenda = nil
-	if err := errors.Join(s.services.Connect(listener, streams), s.rt.connect(s.commands, r.forCommands(), streams)); err != nil {
+	if err := errors.Join(s.services.Connect(listeners, streams), s.rt.connect(s.commands, r.forCommands(), streams)); err != nil {
 		// The processes have run, so the image is of no use for another try.
 		s.end(api.Errorf(api.SandboxLost, "cannot take over the sandbox's pipes: %v", err))
 		return err

@@ -31,7 +31,7 @@ func leftImageOf(ctx context.Context, r snapshot.Reader, manifest *snapshot.Mani
 	}
 	left := int64(math.MaxInt64)
 	for _, file := range files.Furnished {
-		entry, err := snapshot.Find(ctx, r, manifest.Files, file.Path)
+		entry, err := snapshot.Find(ctx, r, manifest.Files, file)
 		if err != nil {
 			return 0, err
 		} else if entry != nil {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -14,9 +15,13 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/jail"
 )
 
-// Dial connects to a TCP port on the sandbox's loopback. The sandbox is not
+// Dial connects to a TCP port on the loopback of the sandbox, or of the container that target names. The sandbox is not
 // idle until the connection is closed. Parking or pausing it resets the connection.
-func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err error) {
+func (s *Sandbox) Dial(ctx context.Context, port uint32, target ...*api.Target) (conn net.Conn, err error) {
+	container, err := s.spec.ContainerIndex(cmp.Or(target...).GetContainer())
+	if err != nil {
+		return nil, err
+	}
 	if port == 0 || port > 65535 {
 		return nil, api.Errorf(api.Invalid, "there is no port %d", port)
 	}
@@ -25,7 +30,7 @@ func (s *Sandbox) Dial(ctx context.Context, port uint32) (conn net.Conn, err err
 			return err
 		}
 		var j *jail.Jail
-		if err := s.inside(ctx, func(r *run) error { j = r.jail; return nil }); err != nil {
+		if err := s.inside(ctx, func(r *run) error { j = r.jail.Containers()[container]; return nil }); err != nil {
 			return err
 		}
 		// Not under the gate: a program that does not accept can make this wait.
@@ -75,7 +80,9 @@ func (s *Sandbox) setNetwork(r *run, network *api.Network) error {
 		Deny:       r.rt.denies, Withheld: s.withholdsEgress, Private: r.rt.cfg.AllowPrivate, Services: r.rt.cfg.AllowServices,
 	}
 	for i, j := range r.jail.Containers() {
-		if j.OwnsNetwork() && (len(s.containers) == 0 || !s.containers[i].NoNetwork) {
+		// A trial's spec may have no containers, and it connects to nothing.
+		isShut := i < len(s.spec.Containers) && (s.spec.Containers[i].NoNetwork || s.spec.Containers[i].NoEgress)
+		if j.OwnsNetwork() && !isShut {
 			err = errors.Join(err, j.Network().SetPolicy(policy))
 		}
 	}

@@ -208,13 +208,12 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 		return err
 	}
 	s.Disks.growth = state.Disk.under(diskBytes(s.limits), manifest.Files)
-	workdir := files.Absolute(s.spec.Workdir, "")
 	if hasRun(manifest, state) {
 		if len(state.Processes) == 0 { // only its files were saved
 			image = nil
 		}
-		if s.fromImage {
-			_ = s.Disks.rootFS().MakeWorkdir(workdir) // or else its commands say what is wrong
+		if s.fromImage && len(s.containers) == 0 {
+			_ = s.Disks.rootFS().MakeWorkdir(files.Absolute(s.spec.Workdir, "")) // or else its commands say what is wrong
 		}
 		if child { // a resume has the names already
 			if err := (forServices{s}).name(); err != nil {
@@ -230,10 +229,7 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 		}
 		return nil
 	}
-	if err := cmp.Or(s.Disks.rootFS().Furnish(workdir), forServices{s}.name()); err != nil {
-		return err
-	}
-	return l.launch(ctx, nil, options)
+	return l.launchFirst(ctx, options)
 }
 
 func decodeState(data []byte) (*State, error) {

@@ -13,7 +13,7 @@ import (
 // environ is what a container's first process would have been given. Only root and the sandbox's own user may read it.
 // reader is the host's id for a user.
 func (g containerGauge) environ(reader uint32) []byte {
-	variables, user, err := g.sandbox.commands.Defaults()
+	variables, user, err := g.sandbox.commands.Defaults(g.container)
 	root := uint32(g.run.jail.FirstID())
 	mayRead := reader == root || user < jail.OwnIDs && reader == root+user
 	if err != nil || !mayRead {

@@ -163,11 +163,11 @@ func (t *Table) reviewTimersLocked(due []uint32) {
 	}
 	due = append(due, t.late.takeAlarmed()...)
 	for _, c := range t.list {
-		if c.account != nil && slices.Contains(due, c.Info.Pid) {
+		if c.account != nil && slices.Contains(due, c.session()) {
 			if reason := c.account.Behind(); reason != "" {
 				c.account.Interrupt(reason + timerFellDue)
 			}
-			due = slices.DeleteFunc(due, func(session uint32) bool { return session == c.Info.Pid && c.account.Lost().Interruption == "" })
+			due = slices.DeleteFunc(due, func(session uint32) bool { return session == c.session() && c.account.Lost().Interruption == "" })
 		}
 	}
 	t.late.mu.Lock()
@@ -187,7 +187,7 @@ func (t *Table) reviewAlarmsLocked(c *command) {
 	}
 	var due []uint32
 	if c.Exit.Code == alarmCode {
-		due = append(due, c.Info.Pid)
+		due = append(due, c.session())
 	}
 	t.reviewTimersLocked(due)
 }

@@ -144,7 +144,7 @@ func (t *Table) awaitCallerLocked(c *command, o *output, file *os.File) {
 		}
 		// That caller may never hear, and another may await its work. After a cancel, any program could earn the mark by printing.
 		if charged == stall.Host && waited > stall.Tolerated && !c.leftAlone() {
-			t.markLocked(t.MarksFor(began, []uint32{c.Info.Pid}, reason))
+			t.markLocked(t.MarksFor(began, []uint32{c.session()}, reason))
 		}
 		// These times pass with no change to tell of it.
 		ctx, cancel := context.WithTimeout(context.Background(), min(max(waited, slowCaller), stall.Tolerated/4))

@@ -48,7 +48,7 @@ type Sandbox interface {
 
 	// These are called from Inside.
 
-	LookUpUser(name string) (files.User, error)
+	LookUpUser(container int, name string) (files.User, error)
 	EndWithInit()
 	// LeaveKey has the hash of a key outlive a crash, if the sandbox's files do.
 	LeaveKey(hash uint64) error

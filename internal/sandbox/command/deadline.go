@@ -150,7 +150,7 @@ func (saved *CommandTable) InterruptForWallClock(deadlines map[uint32]int64, res
 		return
 	}
 	for _, c := range saved.GetCommands() {
-		if deadline, ok := deadlines[c.Info.Pid]; ok && c.Exit == nil && c.Stalled != nil {
+		if deadline, ok := deadlines[c.session()]; ok && c.Exit == nil && c.Stalled != nil {
 			c.ShortenedWaitUnixNs = min(deadline, cmp.Or(c.ShortenedWaitUnixNs, deadline))
 			c.reviewWallClock(c.Stalled, resumed)
 		}

@@ -64,7 +64,7 @@ func (t *Table) signal(ctx context.Context, r *Run, c *command, signal unix.Sign
 	if !alone {
 		pid = -pid
 	}
-	if err := r.Jail.Signal(ctx, pid, signal); !errors.Is(err, unix.ESRCH) {
+	if err := r.jailOf(c.Container).Signal(ctx, pid, signal); !errors.Is(err, unix.ESRCH) {
 		return err
 	}
 	return nil
@@ -74,7 +74,7 @@ func (t *Table) signal(ctx context.Context, r *Run, c *command, signal unix.Sign
 func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession bool) error {
 	defer r.Jail.KeepThawed()() // a frozen process does not die, and a frozen init does not say so
 	t.mu.Lock()
-	ended, pid := c.Exit != nil, c.Info.Pid
+	ended, session := c.Exit != nil, c.session()
 	c.lastCall = c.lastCall || c.Ending != nil // nobody wants to wait for its filter
 	t.mu.Unlock()
 	// The first process goes first, so that it never acts on the death of another.
@@ -82,7 +82,7 @@ func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession
 		return err
 	}
 	if wholeSession {
-		r.killSession(ctx, pid)
+		r.killSession(ctx, r.jailOf(c.Container), session)
 	}
 	patient, cancel := context.WithTimeout(ctx, reapPatience)
 	defer cancel()
@@ -97,14 +97,14 @@ func (t *Table) killInside(ctx context.Context, r *Run, c *command, wholeSession
 }
 
 // killSession looks again until it finds no group that is new, as those that it has yet to kill can make more.
-func (r *Run) killSession(ctx context.Context, pid uint32) {
+func (r *Run) killSession(ctx context.Context, in *jail.Jail, session uint32) {
 	const mostLooks = 16 // a sandbox must not hold its gate for ever
 	killed := map[int]bool{}
 	for look, before := 0, -1; len(killed) > before && look < mostLooks; look++ {
 		before = len(killed)
-		for group := range r.session(pid).groups {
+		for group := range r.session(session).groups {
 			killed[group] = true
-			_ = r.Jail.Signal(ctx, -group, unix.SIGKILL) // it may be gone
+			_ = in.Signal(ctx, -group, unix.SIGKILL) // it may be gone
 		}
 	}
 }
@@ -117,11 +117,11 @@ type session struct {
 	busy bool
 }
 
-func (r *Run) session(pid uint32) session {
+func (r *Run) session(id uint32) session {
 	found := session{groups: map[int]bool{}}
 	for _, thread := range r.Jail.Cgroup().ThreadIDs() {
 		status, _ := tracee.ReadFields(thread, "status") // one that has ended is in no session
-		if status.Uint("NSsid", 10) != uint64(pid) {
+		if r.Processes.SessionOf(thread, status) != id {
 			continue
 		}
 		if group := int(status.Uint("NSpgid", 10)); group > 1 { // to kill(2), 0 and -1 mean more than a group
@@ -285,7 +285,7 @@ func (c *command) readAfresh() {
 
 // lookAtEndingLocked gives up mu while it looks at what c has left running.
 func (t *Table) lookAtEndingLocked(c *command, stuck bool) (busy, filtered bool) {
-	r, pid, input := t.run, c.Info.Pid, c.inputPipe
+	r, session, input := t.run, c.session(), c.inputPipe
 	t.mu.Unlock()
 	defer t.mu.Lock()
 	if stuck {
@@ -294,7 +294,7 @@ func (t *Table) lookAtEndingLocked(c *command, stuck bool) (busy, filtered bool)
 	if r == nil {
 		return false, false
 	}
-	left := r.session(pid)
+	left := r.session(session)
 	filtered, unread := left.filters(input)
 	return left.busy || unread, filtered
 }
@@ -357,7 +357,8 @@ func (t *Table) endLocked(c *command) {
 		t.logEndLocked(c)
 		c.Entry = nil
 	}
-	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty, Tag: c.dockerTag()}
+	t.noteMainEndedLocked(c)
+	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty, Tag: c.dockerTag(), Container: c.Info.Container}
 	t.closeInputLocked(c)
 	for i := range c.outputs {
 		o := &c.outputs[i]

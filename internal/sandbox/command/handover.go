@@ -108,6 +108,9 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 		SavedAtUnixNs: time.Now().UnixNano(), Unreported: t.unreportedLocked(), Calls: t.Numbers.last.Load(),
 	}
 	saved.OomKills, saved.RefusedForks = t.limitsMetLocked()
+	for _, ended := range t.ended {
+		saved.EndedContainers = append(saved.EndedContainers, proto.CloneOf(ended))
+	}
 	var unfollowed []savedPart
 	turnRoom := savedTurns
 	now, staleRoom := t.now(), uint64(keptStaleOutput)
@@ -207,7 +210,7 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 	t.run, t.forks = r, t.host.countForks(r.Jail)
 	for _, c := range t.list {
 		if c.oomKills = 0; c.running() {
-			c.earlierCPU = r.Processes.CPUBeforeRestore(int32(c.Info.Pid))
+			c.earlierCPU = r.Processes.CPUBeforeRestore(int32(c.session()))
 		}
 		if c.input = streams[c.Stdin.Stream]; c.input == nil {
 			t.closeInputLocked(c)
@@ -219,6 +222,11 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 			}
 		}
 		t.serveLocked(c)
+	}
+	for _, ended := range t.ended {
+		if ended.Ending {
+			go t.finishEnding(ended)
+		}
 	}
 	t.applyWeightLocked()
 	t.tidyLocked()

@@ -14,7 +14,7 @@ func requestHash(req *api.ExecRequest) uint64 {
 	if !req.CheckKey {
 		return 0
 	}
-	return hashKey(fmt.Sprintf("%q", []any{req.Script, req.Argv, req.Env, req.Workdir, req.User, req.Shell}))
+	return hashKey(fmt.Sprintf("%q", []any{req.Script, req.Argv, req.Env, req.Workdir, req.User, req.Shell}) + req.Target.GetContainer())
 }
 
 // requestNotes are the rest of what makes a request the same. requestHash is saved, so its formula cannot change.

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -91,7 +92,7 @@ func (l *commandLog) decode() (*api.CommandLog, error) {
 }
 
 // beginLogEntry returns nil for a command that is not to be logged.
-func (t *Table) beginLogEntry(req *api.ExecRequest) *api.LogEntry {
+func (t *Table) beginLogEntry(req *api.ExecRequest, in place) *api.LogEntry {
 	if req.Unlogged {
 		return nil
 	}
@@ -105,7 +106,7 @@ func (t *Table) beginLogEntry(req *api.ExecRequest) *api.LogEntry {
 		}
 		text = strings.TrimPrefix(text+" "+shorten(arg), " ")
 	}
-	return &api.LogEntry{Command: shorten(text), Sandbox: t.ID, Started: timestamppb.Now()}
+	return &api.LogEntry{Command: shorten(text), Sandbox: t.ID, Started: timestamppb.Now(), Container: in.name}
 }
 
 // shorten returns valid UTF-8 that does not keep a long text in memory.
@@ -144,7 +145,7 @@ func (c *CommandState) logEntry() *api.LogEntry {
 		keep = failedLogTail
 	}
 	return &api.LogEntry{
-		Command: c.Entry.Command, Sandbox: c.Entry.Sandbox, Started: c.Entry.Started, Tag: c.dockerTag(), Id: c.restartID(),
+		Command: c.Entry.Command, Sandbox: c.Entry.Sandbox, Started: c.Entry.Started, Tag: c.dockerTag(), Id: c.restartID(), Container: c.Info.GetContainer(),
 		Exit: c.Exit, Error: c.Failure.GetMessage(),
 		Stdout: c.Stdout.tail(keep), StdoutSize: c.Stdout.end(),
 		Stderr: c.Stderr.tail(keep), StderrSize: c.Stderr.end(),
@@ -236,11 +237,11 @@ func (t *Table) hintForLocked(c *command) string {
 		return fmt.Sprintf("The sandbox's disk has been full, at its limit of %d MiB.", t.Limits.DiskMb)
 	}
 	if t.run != nil {
-		if what := t.run.Processes.TakeDenial(c.Info.Pid); what != "" {
+		if what := t.run.Processes.TakeDenial(c.session()); what != "" {
 			return "One of its programs tried to use " + what + ", which a sandbox denies."
 		}
 	}
-	return t.hintFor(c.CommandState)
+	return cmp.Or(t.failedContainersLocked(), t.hintFor(c.CommandState))
 }
 
 // hintFor explains a failure that looks like that of a download, if the sandbox's network may be why.

@@ -11,7 +11,7 @@ import (
 
 func endedCommand(table *Table, script string, code int32, output []byte) *CommandState {
 	return &CommandState{
-		Entry:  table.beginLogEntry(&api.ExecRequest{Script: script}),
+		Entry:  table.beginLogEntry(&api.ExecRequest{Script: script}, place{}),
 		Exit:   &api.Exit{Code: code, Timing: &api.Timing{RunUs: 1234}, Stalled: &api.Stalled{}},
 		Stdout: &OutputState{Data: output}, Stderr: &OutputState{},
 	}

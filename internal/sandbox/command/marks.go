@@ -86,7 +86,7 @@ func (t *Table) Mark(marks []*Mark) {
 func (t *Table) markLocked(marks []*Mark) {
 	// A fault is looked into when it is over, and by then the command that it held up may be too.
 	for _, c := range t.list {
-		marks = slices.DeleteFunc(marks, func(m *Mark) bool { return m.Session == c.Info.Pid && c.hasTold(m) })
+		marks = slices.DeleteFunc(marks, func(m *Mark) bool { return m.Session == c.session() && c.hasTold(m) })
 	}
 	t.setMarksLocked(withMarks(t.marks, marks))
 }
@@ -148,7 +148,7 @@ func (t *Table) TellOfMarks(kind, path, key string, accepted bool) error {
 // hasTold reports whether c's end has told its caller of m's fault.
 func (c *command) hasTold(m *Mark) bool {
 	told := c.ToldNs != 0 && c.Exit.GetStalled().GetInterrupted()
-	return told && (c.StartedNs >= m.SinceNs || c.Info.Pid == m.Session && c.EndedNs >= m.SinceNs)
+	return told && (c.StartedNs >= m.SinceNs || c.session() == m.Session && c.EndedNs >= m.SinceNs)
 }
 
 // reviewHarmLocked comes before a command's result, or the table, leaves. It is Harm for a failure of ours that a program has met.
@@ -176,8 +176,8 @@ func (t *Table) RanSince(since time.Time, lives func(session uint32) bool) (awai
 	for _, c := range t.list {
 		switch {
 		case !c.running() && c.EndedNs < sinceNs:
-		case !c.running() || !lives(c.Info.Pid):
-			ended = append(ended, c.Info.Pid)
+		case !c.running() || !lives(c.session()):
+			ended = append(ended, c.session())
 		case !c.Background:
 			awaited = true
 		}
@@ -188,7 +188,7 @@ func (t *Table) RanSince(since time.Time, lives func(session uint32) bool) (awai
 // reviewExitLocked is for a process that init has just said is gone. A job that ended while the daemon stood still has left no other trace.
 func (t *Table) reviewExitLocked(pid int) {
 	began, reason := t.Stalls.StandstillJustOver()
-	if reason != "" && !slices.ContainsFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == pid }) {
+	if reason != "" && !slices.ContainsFunc(t.list, func(c *command) bool { return c.running() && int(c.session()) == pid }) {
 		t.markLocked(t.MarksFor(began, []uint32{0}, reason))
 	}
 }

@@ -196,10 +196,14 @@ func (t *Table) awaitShell(ctx context.Context, id string, req *api.ExecRequest)
 	if req.Shell == "" {
 		return func() {}, nil
 	}
+	in, err := t.placeOf(req.Target)
+	if err != nil {
+		return nil, err
+	}
 	var tag string
 	if err := t.Sandbox.Inside(ctx, func(*Run) error {
-		user, _ := t.Sandbox.LookUpUser(cmp.Or(req.User, t.Spec.User)) // the start meets any failure again
-		tag = shellTag(req.Shell, user.UID)
+		user, _ := t.Sandbox.LookUpUser(int(in.index), cmp.Or(req.User, in.user)) // the start meets any failure again
+		tag = in.shellTag(req.Shell, user.UID)
 		return nil
 	}); err != nil {
 		return nil, err

@@ -27,7 +27,11 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	if err := t.earlierFailure(id, req); err != nil {
 		return err
 	}
-	entry := t.beginLogEntry(req)
+	in, err := t.placeOf(req.Target)
+	if err != nil {
+		return err
+	}
+	j, entry := r.jailOf(in.index), t.beginLogEntry(req, in)
 	defer func() {
 		if err != nil { // a disk that has lost a write can fail it in any way
 			err = cmp.Or(t.Sandbox.CheckDisk(), err)
@@ -38,22 +42,22 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 			t.NoteFailure(startKey(id, req), 0)
 		}
 	}()
-	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep)); err != nil {
+	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep), t.checkRunning(in)); err != nil {
 		return err
 	}
 	t.Sandbox.ReviewStandstill()
-	program, err := t.programFor(req)
+	program, err := t.programFor(in, req)
 	if err != nil {
 		return err
 	}
 	if req.RemoveIpc {
-		if err := r.Jail.RemoveIPC(); err != nil {
+		if err := j.RemoveIPC(); err != nil {
 			return err
 		}
 	}
 	tag := req.Tag
 	if req.Shell != "" {
-		shell := shellTag(req.Shell, program.UID)
+		shell := in.shellTag(req.Shell, program.UID)
 		isNew, own := !t.shellHasRun(shell), shellFiles(req.Shell, program.UID)
 		if tag = cmp.Or(tag, shell); isNew {
 			if err := t.Sandbox.LeaveKey(shellKey(shell)); err != nil {
@@ -65,9 +69,9 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 				}
 			}()
 		}
-		failed := r.Jail.MakePrivate(t.Life, program.UID, program.GID, own...)
+		failed := j.MakePrivate(t.Life, program.UID, program.GID, own...)
 		if failed == nil && isNew { // the trace that checkState looks for, as the script may be overtaken or killed before it leaves one
-			failed = r.Jail.Resize(t.Life, own[len(own)-1], 1)
+			failed = j.Resize(t.Life, own[len(own)-1], 1)
 		}
 		if failed != nil {
 			return t.spawnError(r, "a shell", program.Dir, failed)
@@ -78,8 +82,8 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 		shown = []string{"bash", "-c", req.Script}
 	}
 	c := t.newCommand(&CommandState{
-		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: tag, Pty: req.Pty != nil},
-		Entry: entry, Keyed: true, Background: req.Background, Followed: !req.Background, Awaited: true,
+		Info:  &api.CommandInfo{Command: id, Argv: shown, Env: req.Env, Workdir: program.Dir, Tag: tag, Pty: req.Pty != nil, Container: in.name},
+		Entry: entry, Container: in.index, Keyed: true, Background: req.Background, Followed: !req.Background, Awaited: true,
 		MaxOutput: maxOutputOf(req), Keep: req.Keep, Request: requestHash(req), Bound: boundOf(req),
 		Stdout: &OutputState{}, Stderr: &OutputState{}, Stdin: &InputState{Pending: req.Stdin, Closing: !req.KeepStdin && req.Pty == nil},
 	})
@@ -88,14 +92,14 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	t.mu.Unlock()
 	var theirs []int
 	if req.Pty != nil {
-		theirs, err = c.openTerminal(t.Life, r.Jail, &program, req.Pty)
+		theirs, err = c.openTerminal(t.Life, j, &program, req.Pty)
 	} else {
 		theirs, err = c.openPipes(&program)
 	}
 	if err == nil {
 		var stuck atomic.Bool
 		program.OnStuck = func() { stuck.Store(true) }
-		ownDelay, started := r.Jail.TimeOwnDelay()
+		ownDelay, started := j.TimeOwnDelay()
 		defer started()
 		program.OnStart = func(pid int) {
 			c.Stalled = &api.Stalled{OwnUs: ownDelay().Microseconds()}
@@ -110,7 +114,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 			}
 			t.add(c)
 		}
-		_, err = r.Jail.Spawn(t.Life, program)
+		_, err = j.Spawn(t.Life, program)
 	}
 	t.mu.Lock()
 	t.closeLocked(func() { closeAll(theirs...) })
@@ -166,25 +170,25 @@ func (t *Table) spawnError(r *Run, name, dir string, err error) error {
 }
 
 // programFor works out what to run, as whom and where.
-func (t *Table) programFor(req *api.ExecRequest) (jail.Command, error) {
+func (t *Table) programFor(in place, req *api.ExecRequest) (jail.Command, error) {
 	if (req.Script == "") == (len(req.Argv) == 0) {
 		return jail.Command{}, api.Errorf(api.Invalid, "a command needs either a script or argv")
 	}
 	if len(req.Script) > maxScript {
 		return jail.Command{}, api.Errorf(api.Invalid, "a script has at most %d KiB: write it to a file, and run that", maxScript>>10)
 	}
-	u, err := t.Sandbox.LookUpUser(cmp.Or(req.User, t.Spec.User))
+	u, err := t.Sandbox.LookUpUser(int(in.index), cmp.Or(req.User, in.user))
 	if err != nil {
 		return jail.Command{}, err
 	}
-	env := map[string]string{"PATH": defaultPath, "HOME": u.Home, "USER": u.Name, "HOSTNAME": jail.Hostname}
+	env := map[string]string{"PATH": defaultPath, "HOME": u.Home, "USER": u.Name, "HOSTNAME": in.hostname}
 	if req.Pty != nil {
 		env["TERM"] = "xterm-256color"
 	}
-	maps.Copy(env, t.Spec.Env)
+	maps.Copy(env, in.env)
 	maps.Copy(env, req.Env)
 	program := jail.Command{
-		Argv: req.Argv, Dir: files.Absolute(t.Spec.Workdir, req.Workdir), TTY: req.Pty != nil,
+		Argv: req.Argv, Dir: files.Absolute(in.workdir, req.Workdir), TTY: req.Pty != nil,
 		UID: u.UID, GID: u.GID, Groups: u.Groups, OpenFiles: uint64(t.Limits.OpenFiles),
 		DroppedCapabilities: t.Spec.GetRestrictions().GetDroppedCapabilities(), NoNewPrivileges: t.Spec.GetRestrictions().GetNoNewPrivileges(),
 	}
@@ -198,8 +202,8 @@ func (t *Table) programFor(req *api.ExecRequest) (jail.Command, error) {
 	case req.Shell != "" && req.Script == "":
 		return jail.Command{}, api.Errorf(api.Invalid, "a shell runs a script, and no argv")
 	case req.Shell != "":
-		script := inShell(req, u.UID, t.Spec.Env)
-		if t.shellHasRun(shellTag(req.Shell, u.UID)) {
+		script := inShell(req, u.UID, in.env)
+		if t.shellHasRun(in.shellTag(req.Shell, u.UID)) {
 			script = checkState(shellFiles(req.Shell, u.UID)[0]) + script
 		}
 		program.Paths, program.Argv = shells, shellArguments(script)

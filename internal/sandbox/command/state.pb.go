@@ -401,8 +401,10 @@ type CommandState struct {
 	// Its last caller has gone on purpose, but may come back. Saved from level 3 on.
 	MayReturn bool `protobuf:"varint,190,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
 	// From level 4 on: its bound on lost time, and the highest InputRequest.delayed_us that it has been charged.
-	Bound         *Bound `protobuf:"bytes,200,opt,name=bound,proto3" json:"bound,omitempty"`
-	InputDelayUs  int64  `protobuf:"varint,201,opt,name=input_delay_us,json=inputDelayUs,proto3" json:"input_delay_us,omitempty"`
+	Bound        *Bound `protobuf:"bytes,200,opt,name=bound,proto3" json:"bound,omitempty"`
+	InputDelayUs int64  `protobuf:"varint,201,opt,name=input_delay_us,json=inputDelayUs,proto3" json:"input_delay_us,omitempty"`
+	// From level 4 on: the index of its container.
+	Container     uint32 `protobuf:"varint,250,opt,name=container,proto3" json:"container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *CommandState) GetBound() *Bound {
 func (x *CommandState) GetInputDelayUs() int64 {
 	if x != nil {
 		return x.InputDelayUs
+	}
+	return 0
+}
+
+func (x *CommandState) GetContainer() uint32 {
+	if x != nil {
+		return x.Container
 	}
 	return 0
 }
@@ -963,7 +972,7 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\x0econnection_cut\x18\x02 \x01(\bR\rconnectionCut\"=\n" +
 	"\x05Bound\x12\x1e\n" +
 	"\vmax_lost_us\x18\x01 \x01(\x03R\tmaxLostUs\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\x93\b\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\xb2\b\n" +
 	"\fCommandState\x12,\n" +
 	"\x04info\x18\x01 \x01(\v2\x18.forkyard.v1.CommandInfoR\x04info\x12\x14\n" +
 	"\x05keyed\x18\x02 \x01(\bR\x05keyed\x12\x1e\n" +
@@ -998,7 +1007,8 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"\n" +
 	"may_return\x18\xbe\x01 \x01(\bR\tmayReturn\x12.\n" +
 	"\x05bound\x18\xc8\x01 \x01(\v2\x17.forkyard.sandbox.BoundR\x05bound\x12%\n" +
-	"\x0einput_delay_us\x18\xc9\x01 \x01(\x03R\finputDelayUs\"s\n" +
+	"\x0einput_delay_us\x18\xc9\x01 \x01(\x03R\finputDelayUs\x12\x1d\n" +
+	"\tcontainer\x18\xfa\x01 \x01(\rR\tcontainer\"s\n" +
 	"\x06Ending\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x17\n" +
 	"\aused_ns\x18\x02 \x01(\x03R\x06usedNs\x12\x16\n" +

@@ -55,7 +55,8 @@ type Table struct {
 	lastStream uint64
 	log        commandLog
 	marks      []*Mark // none of them ever changes
-	run        *Run    // nil when parked
+	ended      []*EndedContainer
+	run        *Run // nil when parked
 	forks      forkCounts
 	debt       debt
 	// earlier has the sandbox's losses that Stalls does not count, and reported those of all its losses that callers have been told.
@@ -170,6 +171,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.earlier = saved.GetUnreported().losses()
+	t.ended = saved.GetEndedContainers()
 	t.Numbers.restore(saved, t.ID)
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
@@ -388,7 +390,7 @@ func (t *Table) HearExits() jail.OnExit {
 // settleLocked begins the ending of the commands whose first process has exited.
 func (t *Table) settleLocked() {
 	for _, e := range t.deferred {
-		i := slices.IndexFunc(t.list, func(c *command) bool { return c.running() && int(c.Info.Pid) == e.pid })
+		i := slices.IndexFunc(t.list, func(c *command) bool { return c.running() && int(c.session()) == e.pid })
 		// A death that the sandbox's own end brought about is no result.
 		if i >= 0 && t.Life.Err() == nil && t.Sandbox.LostMemory() == nil {
 			t.beginEndingLocked(t.list[i], e.status, e.used)

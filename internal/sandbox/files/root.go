@@ -31,6 +31,8 @@ type Root struct {
 	fd int
 	// ids is how the sandbox's ids appear on it: unchanged, unless it has an owner.
 	ids tracee.IDMap
+	// hasVolumes is set for a container's root, beneath which those are mounted.
+	hasVolumes bool
 }
 
 var unchangedIDs = tracee.ParseIDMap(fmt.Sprint(0, 0, jail.AllIDs))
@@ -44,6 +46,21 @@ func NewRoot(mount *os.File, owner *jail.Owner) Root {
 	return root
 }
 
+// WithVolumes is for the root of a container.
+func (root Root) WithVolumes() Root {
+	root.hasVolumes = true
+	return root
+}
+
+// Within calls f with a directory as the root.
+func (root Root) Within(directory string, f func(Root) error) (err error) {
+	if root.fd, err = root.openExact(directory, unix.O_PATH|unix.O_DIRECTORY); err != nil {
+		return fileError(directory, err)
+	}
+	defer unix.Close(root.fd)
+	return f(root)
+}
+
 func (root Root) open(name string, flags int, mode uint32) (int, error) {
 	return root.openHow(name, flags, mode, 0)
 }
@@ -51,7 +68,10 @@ func (root Root) open(name string, flags int, mode uint32) (int, error) {
 func (root Root) openHow(name string, flags int, mode uint32, resolve uint64) (int, error) {
 	how := unix.OpenHow{
 		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(mode),
-		Resolve: resolve | unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS | unix.RESOLVE_NO_XDEV,
+		Resolve: resolve | unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS,
+	}
+	if !root.hasVolumes {
+		how.Resolve |= unix.RESOLVE_NO_XDEV
 	}
 	return tracee.OpenConfined(root.fd, name, &how)
 }
@@ -125,6 +145,9 @@ func (root Root) inParent(name string, f func(dir int, base string) error) error
 // isMountPoint goes by inode, since a link can lead anywhere. The kernel would let us remove what is mounted
 // on only in the jail, and unmount it there.
 func (root Root) isMountPoint(dir int, base string) bool {
+	if root.hasVolumes && isVolume(dir, base) {
+		return true
+	}
 	parent, ok := ".", base == "dev" || base == "proc" || base == "sys"
 	if devices.IsMountPoint(base) {
 		parent, ok = "dev", true
@@ -132,6 +155,11 @@ func (root Root) isMountPoint(dir int, base string) bool {
 	var is, want unix.Stat_t
 	return ok && unix.Fstat(dir, &is) == nil && unix.Fstatat(root.fd, parent, &want, unix.AT_SYMLINK_NOFOLLOW) == nil &&
 		is.Dev == want.Dev && is.Ino == want.Ino
+}
+
+func isVolume(dir int, base string) bool {
+	var st unix.Statx_t
+	return unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW, 0, &st) == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 }
 
 // makeDirs makes a directory and its missing parents.
@@ -204,6 +232,9 @@ func removeAll(parent int, name string, depth int) error {
 	if depth == maxDepth {
 		return unix.ENAMETOOLONG
 	}
+	if isVolume(parent, name) {
+		return unix.EBUSY
+	}
 	fd, err := unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -231,30 +262,28 @@ func (root Root) MakeWorkdir(workdir string) error {
 }
 
 // Furnished are the files that Furnish writes.
-var Furnished = []struct{ Path, text string }{
-	{"/etc/hostname", jail.Hostname + "\n"},
-	{"/etc/hosts", "127.0.0.1\tlocalhost\n::1\tlocalhost ip6-localhost ip6-loopback\n" + egress.Address.String() + "\t" + jail.Hostname + "\n"},
-	{"/etc/resolv.conf", "nameserver " + egress.Resolver.String() + "\n"},
-}
+var Furnished = []string{"/etc/hostname", "/etc/hosts", "/etc/resolv.conf"}
 
-// Furnish gives a sandbox made from an image what a container engine would.
-func (root Root) Furnish(workdir string) error {
+// Furnish gives a sandbox or a container that is made from an image what a container engine would. hosts follow localhost in /etc/hosts.
+func (root Root) Furnish(hostname string, hosts []*api.HostEntry) error {
 	if err := root.makeDirs("/tmp", rootUser, 0o1777); err != nil {
 		return err
 	}
-	if err := root.MakeWorkdir(workdir); err != nil {
-		return err
+	lines := []string{"127.0.0.1\tlocalhost\n", "::1\tlocalhost ip6-localhost ip6-loopback\n"}
+	for _, entry := range hosts {
+		lines = append(lines, entry.Address+"\t"+entry.Name+"\n")
 	}
-	for _, file := range Furnished {
+	texts := []string{hostname + "\n", strings.Join(lines, ""), "nameserver " + egress.Resolver.String() + "\n"}
+	for i, name := range Furnished {
 		// It may be a link into a /run that does not exist.
-		_ = root.inParent(file.Path, func(dir int, base string) error { return unix.Unlinkat(dir, base, 0) })
-		f, err := root.Create(file.Path, unix.O_TRUNC, rootUser)
+		_ = root.inParent(name, func(dir int, base string) error { return unix.Unlinkat(dir, base, 0) })
+		f, err := root.Create(name, unix.O_TRUNC, rootUser)
 		if err != nil {
-			return fileError(file.Path, err)
+			return fileError(name, err)
 		}
-		_, err = f.WriteString(file.text)
+		_, err = f.WriteString(texts[i])
 		if err := errors.Join(err, f.Close()); err != nil {
-			return fileError(file.Path, err)
+			return fileError(name, err)
 		}
 	}
 	return nil

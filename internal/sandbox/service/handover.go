@@ -28,7 +28,9 @@ const (
 func (t *Table) StopSockets() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for !t.held && t.listener != nil && t.acceptLocked() == nil {
+	for _, listener := range t.listeners {
+		for !t.held && t.acceptLocked(listener) == nil {
+		}
 	}
 	t.held = true
 }
@@ -104,10 +106,10 @@ func rest(ctx context.Context, m *message) ([]byte, error) {
 }
 
 // Connect takes its own out of the streams of a jail in which the sandbox was restored, and releases the table.
-// It takes over listener too, which is nil for a sandbox with no services.
-func (t *Table) Connect(listener *os.File, streams map[uint64]*os.File) (err error) {
+// It takes over listeners too, of which a sandbox with no services has none.
+func (t *Table) Connect(listeners []*os.File, streams map[uint64]*os.File) (err error) {
 	t.mu.Lock()
-	t.listener = listener
+	t.listeners = listeners
 	for _, x := range slices.Clone(t.open) {
 		var failed error
 		if stream := streams[x.stream]; stream != nil {
@@ -122,7 +124,7 @@ func (t *Table) Connect(listener *os.File, streams map[uint64]*os.File) (err err
 	}
 	t.mu.Unlock()
 	t.StartSockets()
-	if listener != nil {
+	for _, listener := range listeners {
 		go t.acceptAll(listener)
 	}
 	return err
@@ -133,8 +135,10 @@ func (t *Table) Disconnect() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.held = true
-	_ = t.listener.Close() // these may be nil, and have nothing to flush
-	t.listener = nil
+	for _, listener := range t.listeners {
+		_ = listener.Close() // it has nothing to flush
+	}
+	t.listeners = nil
 	for _, x := range t.open {
 		reset(x.file)
 		x.file = nil
@@ -158,9 +162,9 @@ func (t *Table) acceptAll(listener *os.File) {
 	for hostend.Await(listener, unix.POLLIN) != 0 {
 		var err error
 		t.mu.Lock()
-		held, released := t.held || t.listener != listener, t.released
+		held, released := t.held || !slices.Contains(t.listeners, listener), t.released
 		if !held {
-			err = t.acceptLocked()
+			err = t.acceptLocked(listener)
 		}
 		t.mu.Unlock()
 		if held || err != nil && !errors.Is(err, unix.EAGAIN) { // short of descriptors
@@ -172,9 +176,9 @@ func (t *Table) acceptAll(listener *os.File) {
 	}
 }
 
-func (t *Table) acceptLocked() error {
+func (t *Table) acceptLocked(listener *os.File) error {
 	var fd int
-	err := hostend.Try(t.listener, func(listener int) (err error) {
+	err := hostend.Try(listener, func(listener int) (err error) {
 		fd, _, err = unix.Accept4(listener, unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK)
 		return err
 	})

@@ -122,7 +122,7 @@ type Table struct {
 
 	mu         sync.Mutex
 	services   map[string]*api.Service
-	listener   *os.File
+	listeners  []*os.File
 	open       []*exchange
 	lastStream uint64
 	held       bool

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,7 @@ func start(t *testing.T, patience time.Duration, server *httptest.Server) *progr
 		return net.Dial("tcp4", listener.Addr().String())
 	}}}}
 	p.Table = host.NewTable(p, "box", map[string]*api.Service{"model": {Url: server.URL}}, nil, false)
-	if err := p.Connect(must(hostend.Adopt(must(listener.File()))), nil); err != nil {
+	if err := p.Connect([]*os.File{must(hostend.Adopt(must(listener.File())))}, nil); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
