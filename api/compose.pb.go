@@ -167,10 +167,8 @@ type ComposeService struct {
 	HealthCheck *ComposeService_HealthCheck `protobuf:"bytes,5,opt,name=health_check,json=healthCheck,proto3" json:"health_check,omitempty"`
 	MemoryMb    uint64                      `protobuf:"varint,6,opt,name=memory_mb,json=memoryMb,proto3" json:"memory_mb,omitempty"`
 	Cpus        uint32                      `protobuf:"varint,7,opt,name=cpus,proto3" json:"cpus,omitempty"`
-	// It has `restart`, which Resolve refuses unless it only idles.
-	Restarts bool `protobuf:"varint,8,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	// It has Inspect's `x-default`.
-	MarkedDefault bool `protobuf:"varint,9,opt,name=marked_default,json=markedDefault,proto3" json:"marked_default,omitempty"`
+	MarkedDefault bool `protobuf:"varint,8,opt,name=marked_default,json=markedDefault,proto3" json:"marked_default,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,13 +250,6 @@ func (x *ComposeService) GetCpus() uint32 {
 		return x.Cpus
 	}
 	return 0
-}
-
-func (x *ComposeService) GetRestarts() bool {
-	if x != nil {
-		return x.Restarts
-	}
-	return false
 }
 
 func (x *ComposeService) GetMarkedDefault() bool {
@@ -518,7 +509,7 @@ const file_api_compose_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
 	"\x0eComposeProject\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.forkyard.v1.ComposeServiceR\bservices\x12\x16\n" +
-	"\x06wanted\x18\x02 \x03(\tR\x06wanted\"\xc4\x06\n" +
+	"\x06wanted\x18\x02 \x03(\tR\x06wanted\"\xa8\x06\n" +
 	"\x0eComposeService\x124\n" +
 	"\tcontainer\x18\x01 \x01(\v2\x16.forkyard.v1.ContainerR\tcontainer\x127\n" +
 	"\x05build\x18\x02 \x01(\v2!.forkyard.v1.ComposeService.BuildR\x05build\x12A\n" +
@@ -528,9 +519,8 @@ const file_api_compose_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\v2!.forkyard.v1.ComposeService.WordsR\acommand\x12J\n" +
 	"\fhealth_check\x18\x05 \x01(\v2'.forkyard.v1.ComposeService.HealthCheckR\vhealthCheck\x12\x1b\n" +
 	"\tmemory_mb\x18\x06 \x01(\x04R\bmemoryMb\x12\x12\n" +
-	"\x04cpus\x18\a \x01(\rR\x04cpus\x12\x1a\n" +
-	"\brestarts\x18\b \x01(\bR\brestarts\x12%\n" +
-	"\x0emarked_default\x18\t \x01(\bR\rmarkedDefault\x1a\x1d\n" +
+	"\x04cpus\x18\a \x01(\rR\x04cpus\x12%\n" +
+	"\x0emarked_default\x18\b \x01(\bR\rmarkedDefault\x1a\x1d\n" +
 	"\x05Words\x12\x14\n" +
 	"\x05words\x18\x01 \x03(\tR\x05words\x1a\xd3\x01\n" +
 	"\x05Build\x12\x18\n" +

@@ -105,3 +105,14 @@ func (c *Container) Host() string { return cmp.Or(c.Hostname, c.Name) }
 func (c *Container) Main() []string {
 	return slices.Concat(c.Startup.GetEntrypoint(), c.Startup.GetCmd())
 }
+
+// MainRequest returns what starts it. Docker has no limit on a container's log, so neither has this; only the end is kept.
+func (c *Container) MainRequest(key string) *ExecRequest {
+	req := &ExecRequest{
+		Target: &Target{Key: key, Container: c.Name}, Argv: c.Main(), Tag: MainTag, Background: true, MaxOutput: 1 << 62, KeepStdin: c.StdinOpen,
+	}
+	if c.Tty {
+		req.Pty = &Window{}
+	}
+	return req
+}

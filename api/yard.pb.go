@@ -143,6 +143,8 @@ const (
 	// A container that has none is always running.
 	ContainerStatus_RUNNING ContainerStatus_State = 2
 	ContainerStatus_EXITED  ContainerStatus_State = 3
+	// It has exited, and will be started again.
+	ContainerStatus_RESTARTING ContainerStatus_State = 4
 )
 
 // Enum value maps for ContainerStatus_State.
@@ -152,12 +154,14 @@ var (
 		1: "WAITING",
 		2: "RUNNING",
 		3: "EXITED",
+		4: "RESTARTING",
 	}
 	ContainerStatus_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"WAITING":           1,
 		"RUNNING":           2,
 		"EXITED":            3,
+		"RESTARTING":        4,
 	}
 )
 
@@ -185,7 +189,7 @@ func (x ContainerStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ContainerStatus_State.Descriptor instead.
 func (ContainerStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Dependency_Condition int32
@@ -235,7 +239,7 @@ func (x Dependency_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dependency_Condition.Descriptor instead.
 func (Dependency_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Sandbox_State int32
@@ -288,7 +292,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Change_Kind int32
@@ -340,7 +344,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -393,7 +397,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{85, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{86, 0}
 }
 
 type Empty struct {
@@ -1129,6 +1133,7 @@ type Container struct {
 	DependsOn     []*Dependency `protobuf:"bytes,14,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	Tty           bool          `protobuf:"varint,15,opt,name=tty,proto3" json:"tty,omitempty"`
 	StdinOpen     bool          `protobuf:"varint,16,opt,name=stdin_open,json=stdinOpen,proto3" json:"stdin_open,omitempty"`
+	Restart       *Restart      `protobuf:"bytes,18,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1287,69 @@ func (x *Container) GetStdinOpen() bool {
 	return false
 }
 
+func (x *Container) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
+}
+
+// Restart has a container's main command started again when it fails. As in Docker, the wait for that doubles from 0.1 s up to a minute,
+// and begins afresh after a run of ten seconds.
+type Restart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also when it exits with 0.
+	Always bool `protobuf:"varint,1,opt,name=always,proto3" json:"always,omitempty"`
+	// At most this often, unless that is zero.
+	Most          uint32 `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restart) Reset() {
+	*x = Restart{}
+	mi := &file_api_yard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restart) ProtoMessage() {}
+
+func (x *Restart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restart.ProtoReflect.Descriptor instead.
+func (*Restart) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Restart) GetAlways() bool {
+	if x != nil {
+		return x.Always
+	}
+	return false
+}
+
+func (x *Restart) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
 // A Mount shows a volume, which is a directory that containers may share. That begins as what the image of the first to mount it has at `path`.
 type Mount struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1296,7 +1364,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1376,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1389,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mount) GetVolume() string {
@@ -1363,13 +1431,14 @@ type ContainerStatus struct {
 	ExitCode int32  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// The end of that command's two outputs.
 	Output        string `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	Restarts      uint32 `protobuf:"varint,6,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ContainerStatus) Reset() {
 	*x = ContainerStatus{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1450,7 @@ func (x *ContainerStatus) String() string {
 func (*ContainerStatus) ProtoMessage() {}
 
 func (x *ContainerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1463,7 @@ func (x *ContainerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContainerStatus.ProtoReflect.Descriptor instead.
 func (*ContainerStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ContainerStatus) GetName() string {
@@ -1432,6 +1501,13 @@ func (x *ContainerStatus) GetOutput() string {
 	return ""
 }
 
+func (x *ContainerStatus) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
+	}
+	return 0
+}
+
 type HostEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1442,7 +1518,7 @@ type HostEntry struct {
 
 func (x *HostEntry) Reset() {
 	*x = HostEntry{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1530,7 @@ func (x *HostEntry) String() string {
 func (*HostEntry) ProtoMessage() {}
 
 func (x *HostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1543,7 @@ func (x *HostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEntry.ProtoReflect.Descriptor instead.
 func (*HostEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostEntry) GetName() string {
@@ -1495,7 +1571,7 @@ type Dependency struct {
 
 func (x *Dependency) Reset() {
 	*x = Dependency{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1583,7 @@ func (x *Dependency) String() string {
 func (*Dependency) ProtoMessage() {}
 
 func (x *Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1596,7 @@ func (x *Dependency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
 func (*Dependency) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dependency) GetContainer() string {
@@ -1550,7 +1626,7 @@ type Restrictions struct {
 
 func (x *Restrictions) Reset() {
 	*x = Restrictions{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1638,7 @@ func (x *Restrictions) String() string {
 func (*Restrictions) ProtoMessage() {}
 
 func (x *Restrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1651,7 @@ func (x *Restrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
 func (*Restrictions) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Restrictions) GetDroppedCapabilities() uint64 {
@@ -1604,7 +1680,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1692,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1705,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Service) GetUrl() string {
@@ -1666,7 +1742,7 @@ type Startup struct {
 
 func (x *Startup) Reset() {
 	*x = Startup{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1754,7 @@ func (x *Startup) String() string {
 func (*Startup) ProtoMessage() {}
 
 func (x *Startup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1767,7 @@ func (x *Startup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Startup.ProtoReflect.Descriptor instead.
 func (*Startup) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Startup) GetEntrypoint() []string {
@@ -1780,7 +1856,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1868,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1881,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sandbox) GetId() string {
@@ -1937,7 +2013,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2025,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2038,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Usage) GetParked() bool {
@@ -2066,7 +2142,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2154,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2167,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetId() string {
@@ -2193,7 +2269,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2281,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2294,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Image) GetName() string {
@@ -2288,7 +2364,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2376,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2389,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Target) GetSandbox() string {
@@ -2380,7 +2456,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2468,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2481,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequest) GetId() string {
@@ -2476,7 +2552,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2564,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2577,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -2669,7 +2745,7 @@ type Replaced struct {
 
 func (x *Replaced) Reset() {
 	*x = Replaced{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2757,7 @@ func (x *Replaced) String() string {
 func (*Replaced) ProtoMessage() {}
 
 func (x *Replaced) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2770,7 @@ func (x *Replaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
 func (*Replaced) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replaced) GetSandbox() string {
@@ -2736,7 +2812,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2824,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2837,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Silence) GetSandboxes() []string {
@@ -2795,7 +2871,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2883,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2896,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Graft) GetPath() string {
@@ -2888,7 +2964,7 @@ type DeleteSnapshotsRequest struct {
 
 func (x *DeleteSnapshotsRequest) Reset() {
 	*x = DeleteSnapshotsRequest{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2976,7 @@ func (x *DeleteSnapshotsRequest) String() string {
 func (*DeleteSnapshotsRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2989,7 @@ func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
@@ -2939,7 +3015,7 @@ type DeleteSnapshotsResponse struct {
 
 func (x *DeleteSnapshotsResponse) Reset() {
 	*x = DeleteSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3027,7 @@ func (x *DeleteSnapshotsResponse) String() string {
 func (*DeleteSnapshotsResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3040,7 @@ func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteSnapshotsResponse) GetMore() bool {
@@ -2990,7 +3066,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3078,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3091,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RenewRunRequest) GetName() string {
@@ -3066,7 +3142,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3154,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3167,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Renewal) GetAt() *timestamppb.Timestamp {
@@ -3127,7 +3203,7 @@ type DeclareRestoreRequest struct {
 
 func (x *DeclareRestoreRequest) Reset() {
 	*x = DeclareRestoreRequest{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3215,7 @@ func (x *DeclareRestoreRequest) String() string {
 func (*DeclareRestoreRequest) ProtoMessage() {}
 
 func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3228,7 @@ func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRestoreRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeclareRestoreRequest) GetKey() string {
@@ -3178,7 +3254,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3266,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3279,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -3223,7 +3299,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3311,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3324,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -3278,7 +3354,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3366,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3379,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -3344,7 +3420,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3432,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3445,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -3396,7 +3472,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3484,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3497,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3453,7 +3529,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3541,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3554,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -3569,7 +3645,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3657,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3670,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -3726,7 +3802,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3814,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3827,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -3801,7 +3877,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +3889,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +3902,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Outcome) GetId() string {
@@ -3894,7 +3970,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +3982,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +3995,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -3966,7 +4042,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4054,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4067,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -4032,7 +4108,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4120,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4133,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -4083,7 +4159,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4171,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4184,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -4129,7 +4205,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4217,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4230,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -4204,7 +4280,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4292,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4305,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -4300,7 +4376,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4388,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4401,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -4376,7 +4452,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4464,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4477,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -4491,7 +4567,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4579,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4592,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -4571,7 +4647,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4659,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4672,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -4615,7 +4691,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4703,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4716,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -4670,7 +4746,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4758,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4771,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -4749,7 +4825,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4837,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4850,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4893,7 +4969,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4905,7 +4981,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4918,7 +4994,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -4937,7 +5013,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +5025,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5038,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -4991,7 +5067,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5079,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5092,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HostStatus) GetName() string {
@@ -5119,7 +5195,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5131,7 +5207,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5220,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -5312,7 +5388,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5324,7 +5400,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5337,7 +5413,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -5364,7 +5440,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5452,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5465,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -5418,7 +5494,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5430,7 +5506,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5443,7 +5519,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CollectRequest) GetHold() bool {
@@ -5483,7 +5559,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5495,7 +5571,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5508,7 +5584,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -5568,7 +5644,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5580,7 +5656,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5593,7 +5669,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -5629,7 +5705,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5641,7 +5717,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5654,7 +5730,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -5728,7 +5804,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5740,7 +5816,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5753,7 +5829,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -5856,7 +5932,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5868,7 +5944,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5881,7 +5957,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -6092,7 +6168,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6104,7 +6180,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6193,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Keep) GetHead() uint64 {
@@ -6144,7 +6220,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6156,7 +6232,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6169,7 +6245,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -6206,7 +6282,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6218,7 +6294,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6231,7 +6307,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -6335,7 +6411,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6423,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6436,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Started) GetCommand() string {
@@ -6475,7 +6551,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6487,7 +6563,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6500,7 +6576,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -6603,7 +6679,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6615,7 +6691,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6628,7 +6704,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -6676,7 +6752,7 @@ type PastLog struct {
 
 func (x *PastLog) Reset() {
 	*x = PastLog{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6688,7 +6764,7 @@ func (x *PastLog) String() string {
 func (*PastLog) ProtoMessage() {}
 
 func (x *PastLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6701,7 +6777,7 @@ func (x *PastLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
 func (*PastLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *PastLog) GetSandbox() string {
@@ -6762,7 +6838,7 @@ type PastLogs struct {
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6774,7 +6850,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6787,7 +6863,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -6824,7 +6900,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6836,7 +6912,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6849,7 +6925,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -6973,7 +7049,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6985,7 +7061,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6998,7 +7074,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -7118,7 +7194,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7130,7 +7206,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7143,7 +7219,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -7230,7 +7306,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7242,7 +7318,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7255,7 +7331,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -7331,7 +7407,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7343,7 +7419,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7356,7 +7432,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -7405,7 +7481,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7417,7 +7493,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7430,7 +7506,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -7472,7 +7548,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7484,7 +7560,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7497,7 +7573,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -7579,7 +7655,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7591,7 +7667,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7604,7 +7680,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -7653,7 +7729,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7665,7 +7741,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7678,7 +7754,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SavedCalls) GetSandbox() string {
@@ -7717,7 +7793,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7729,7 +7805,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7742,7 +7818,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{82}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -7814,7 +7890,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7826,7 +7902,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7839,7 +7915,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{83}
+	return file_api_yard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -7889,7 +7965,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7901,7 +7977,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7914,7 +7990,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{84}
+	return file_api_yard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -8010,7 +8086,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8022,7 +8098,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8035,7 +8111,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{85}
+	return file_api_yard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -8095,7 +8171,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8107,7 +8183,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8120,7 +8196,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{86}
+	return file_api_yard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -8172,7 +8248,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8184,7 +8260,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8197,7 +8273,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{87}
+	return file_api_yard_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -8258,7 +8334,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8270,7 +8346,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8283,7 +8359,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{88}
+	return file_api_yard_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *FileInfo) GetName() string {
@@ -8373,7 +8449,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8385,7 +8461,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8398,7 +8474,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{89}
+	return file_api_yard_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -8425,7 +8501,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8437,7 +8513,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8450,7 +8526,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{90}
+	return file_api_yard_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -8490,7 +8566,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8502,7 +8578,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8515,7 +8591,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{91}
+	return file_api_yard_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -8586,7 +8662,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8598,7 +8674,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8611,7 +8687,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{92}
+	return file_api_yard_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -8722,7 +8798,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\xfa\x04\n" +
+	"\x10_pause_on_expiry\"\xaa\x05\n" +
 	"\tContainer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\tR\x05image\x121\n" +
@@ -8746,27 +8822,34 @@ const file_api_yard_proto_rawDesc = "" +
 	"depends_on\x18\x0e \x03(\v2\x17.forkyard.v1.DependencyR\tdependsOn\x12\x10\n" +
 	"\x03tty\x18\x0f \x01(\bR\x03tty\x12\x1d\n" +
 	"\n" +
-	"stdin_open\x18\x10 \x01(\bR\tstdinOpen\x1a6\n" +
+	"stdin_open\x18\x10 \x01(\bR\tstdinOpen\x12.\n" +
+	"\arestart\x18\x12 \x01(\v2\x14.forkyard.v1.RestartR\arestart\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
+	"\aRestart\x12\x16\n" +
+	"\x06always\x18\x01 \x01(\bR\x06always\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\rR\x04most\"i\n" +
 	"\x05Mount\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1b\n" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x17\n" +
-	"\ano_copy\x18\x04 \x01(\bR\x06noCopy\"\xf4\x01\n" +
+	"\ano_copy\x18\x04 \x01(\bR\x06noCopy\"\xa0\x02\n" +
 	"\x0fContainerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\x05state\x18\x02 \x01(\x0e2\".forkyard.v1.ContainerStatus.StateR\x05state\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
-	"\x06output\x18\x05 \x01(\tR\x06output\"D\n" +
+	"\x06output\x18\x05 \x01(\tR\x06output\x12\x1a\n" +
+	"\brestarts\x18\x06 \x01(\rR\brestarts\"T\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
 	"\aRUNNING\x10\x02\x12\n" +
 	"\n" +
-	"\x06EXITED\x10\x03\"9\n" +
+	"\x06EXITED\x10\x03\x12\x0e\n" +
+	"\n" +
+	"RESTARTING\x10\x04\"9\n" +
 	"\tHostEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xa1\x01\n" +
@@ -9561,7 +9644,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 118)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(ContainerStatus_State)(0),      // 1: forkyard.v1.ContainerStatus.State
@@ -9578,362 +9661,364 @@ var file_api_yard_proto_goTypes = []any{
 	(*Network)(nil),                 // 12: forkyard.v1.Network
 	(*Spec)(nil),                    // 13: forkyard.v1.Spec
 	(*Container)(nil),               // 14: forkyard.v1.Container
-	(*Mount)(nil),                   // 15: forkyard.v1.Mount
-	(*ContainerStatus)(nil),         // 16: forkyard.v1.ContainerStatus
-	(*HostEntry)(nil),               // 17: forkyard.v1.HostEntry
-	(*Dependency)(nil),              // 18: forkyard.v1.Dependency
-	(*Restrictions)(nil),            // 19: forkyard.v1.Restrictions
-	(*Service)(nil),                 // 20: forkyard.v1.Service
-	(*Startup)(nil),                 // 21: forkyard.v1.Startup
-	(*Sandbox)(nil),                 // 22: forkyard.v1.Sandbox
-	(*Usage)(nil),                   // 23: forkyard.v1.Usage
-	(*Snapshot)(nil),                // 24: forkyard.v1.Snapshot
-	(*Image)(nil),                   // 25: forkyard.v1.Image
-	(*Target)(nil),                  // 26: forkyard.v1.Target
-	(*GetRequest)(nil),              // 27: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),             // 28: forkyard.v1.ForkRequest
-	(*Replaced)(nil),                // 29: forkyard.v1.Replaced
-	(*Silence)(nil),                 // 30: forkyard.v1.Silence
-	(*Graft)(nil),                   // 31: forkyard.v1.Graft
-	(*DeleteSnapshotsRequest)(nil),  // 32: forkyard.v1.DeleteSnapshotsRequest
-	(*DeleteSnapshotsResponse)(nil), // 33: forkyard.v1.DeleteSnapshotsResponse
-	(*RenewRunRequest)(nil),         // 34: forkyard.v1.RenewRunRequest
-	(*Renewal)(nil),                 // 35: forkyard.v1.Renewal
-	(*DeclareRestoreRequest)(nil),   // 36: forkyard.v1.DeclareRestoreRequest
-	(*AbandonForkRequest)(nil),      // 37: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),            // 38: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),             // 39: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),   // 40: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),   // 41: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),           // 42: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),            // 43: forkyard.v1.BatchRequest
-	(*Progress)(nil),                // 44: forkyard.v1.Progress
-	(*Outcome)(nil),                 // 45: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),     // 46: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),         // 47: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),             // 48: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),            // 49: forkyard.v1.DiffResponse
-	(*Change)(nil),                  // 50: forkyard.v1.Change
-	(*ImportImageRequest)(nil),      // 51: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),        // 52: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),       // 53: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),        // 54: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),       // 55: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 56: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),           // 57: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),          // 58: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),       // 59: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),      // 60: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),              // 61: forkyard.v1.HostStatus
-	(*Load)(nil),                    // 62: forkyard.v1.Load
-	(*EvictRequest)(nil),            // 63: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),            // 64: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),          // 65: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),         // 66: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),             // 67: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),            // 68: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),           // 69: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),             // 70: forkyard.v1.ExecRequest
-	(*Keep)(nil),                    // 71: forkyard.v1.Keep
-	(*Window)(nil),                  // 72: forkyard.v1.Window
-	(*ExecEvent)(nil),               // 73: forkyard.v1.ExecEvent
-	(*Started)(nil),                 // 74: forkyard.v1.Started
-	(*Exit)(nil),                    // 75: forkyard.v1.Exit
-	(*CommandLog)(nil),              // 76: forkyard.v1.CommandLog
-	(*PastLog)(nil),                 // 77: forkyard.v1.PastLog
-	(*PastLogs)(nil),                // 78: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 79: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 80: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 81: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 82: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 83: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 84: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 85: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 86: forkyard.v1.ListCommandsResponse
-	(*SavedCalls)(nil),              // 87: forkyard.v1.SavedCalls
-	(*ReadFileRequest)(nil),         // 88: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 89: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 90: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 91: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 92: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 93: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 94: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 95: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 96: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 97: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 98: forkyard.v1.DialResponse
-	nil,                             // 99: forkyard.v1.Spec.EnvEntry
-	nil,                             // 100: forkyard.v1.Spec.ServicesEntry
-	nil,                             // 101: forkyard.v1.Container.EnvEntry
-	nil,                             // 102: forkyard.v1.Service.HeadersEntry
-	nil,                             // 103: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 104: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 105: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 106: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 107: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 108: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 109: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 110: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 111: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 112: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 113: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 114: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 115: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 116: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 117: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 118: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 119: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 120: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 121: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 122: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 123: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 124: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 125: google.protobuf.Timestamp
+	(*Restart)(nil),                 // 15: forkyard.v1.Restart
+	(*Mount)(nil),                   // 16: forkyard.v1.Mount
+	(*ContainerStatus)(nil),         // 17: forkyard.v1.ContainerStatus
+	(*HostEntry)(nil),               // 18: forkyard.v1.HostEntry
+	(*Dependency)(nil),              // 19: forkyard.v1.Dependency
+	(*Restrictions)(nil),            // 20: forkyard.v1.Restrictions
+	(*Service)(nil),                 // 21: forkyard.v1.Service
+	(*Startup)(nil),                 // 22: forkyard.v1.Startup
+	(*Sandbox)(nil),                 // 23: forkyard.v1.Sandbox
+	(*Usage)(nil),                   // 24: forkyard.v1.Usage
+	(*Snapshot)(nil),                // 25: forkyard.v1.Snapshot
+	(*Image)(nil),                   // 26: forkyard.v1.Image
+	(*Target)(nil),                  // 27: forkyard.v1.Target
+	(*GetRequest)(nil),              // 28: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),             // 29: forkyard.v1.ForkRequest
+	(*Replaced)(nil),                // 30: forkyard.v1.Replaced
+	(*Silence)(nil),                 // 31: forkyard.v1.Silence
+	(*Graft)(nil),                   // 32: forkyard.v1.Graft
+	(*DeleteSnapshotsRequest)(nil),  // 33: forkyard.v1.DeleteSnapshotsRequest
+	(*DeleteSnapshotsResponse)(nil), // 34: forkyard.v1.DeleteSnapshotsResponse
+	(*RenewRunRequest)(nil),         // 35: forkyard.v1.RenewRunRequest
+	(*Renewal)(nil),                 // 36: forkyard.v1.Renewal
+	(*DeclareRestoreRequest)(nil),   // 37: forkyard.v1.DeclareRestoreRequest
+	(*AbandonForkRequest)(nil),      // 38: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 39: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 40: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 41: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 42: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 43: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 44: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 45: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 46: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 47: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 48: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 49: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 50: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 51: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 52: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 53: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 54: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 55: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 56: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 57: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 58: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 59: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 60: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 61: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 62: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 63: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 64: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 65: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 66: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 67: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 68: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 69: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 70: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 71: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 72: forkyard.v1.Keep
+	(*Window)(nil),                  // 73: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 74: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 75: forkyard.v1.Started
+	(*Exit)(nil),                    // 76: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 77: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 78: forkyard.v1.PastLog
+	(*PastLogs)(nil),                // 79: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 80: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 81: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 82: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 83: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 84: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 85: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 86: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 87: forkyard.v1.ListCommandsResponse
+	(*SavedCalls)(nil),              // 88: forkyard.v1.SavedCalls
+	(*ReadFileRequest)(nil),         // 89: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 90: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 91: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 92: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 93: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 94: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 95: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 96: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 97: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 98: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 99: forkyard.v1.DialResponse
+	nil,                             // 100: forkyard.v1.Spec.EnvEntry
+	nil,                             // 101: forkyard.v1.Spec.ServicesEntry
+	nil,                             // 102: forkyard.v1.Container.EnvEntry
+	nil,                             // 103: forkyard.v1.Service.HeadersEntry
+	nil,                             // 104: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 105: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 106: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 107: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 108: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 109: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 110: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 111: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 112: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 113: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 114: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 115: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 116: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 117: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 118: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 119: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 120: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 121: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 122: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 123: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 124: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 125: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 126: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	124, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	125, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	8,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	9,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	75,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	76,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	7,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	125, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	126, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	11,  // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	12,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	99,  // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	21,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	100, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	124, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
-	19,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
+	100, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	22,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	101, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	125, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	20,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
 	14,  // 14: forkyard.v1.Spec.containers:type_name -> forkyard.v1.Container
-	101, // 15: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
-	15,  // 16: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
-	17,  // 17: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
-	21,  // 18: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
-	18,  // 19: forkyard.v1.Container.depends_on:type_name -> forkyard.v1.Dependency
-	1,   // 20: forkyard.v1.ContainerStatus.state:type_name -> forkyard.v1.ContainerStatus.State
-	2,   // 21: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
-	102, // 22: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
-	3,   // 23: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	13,  // 24: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	103, // 25: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	8,   // 26: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	125, // 27: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	125, // 28: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	23,  // 29: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	124, // 30: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	16,  // 31: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
-	13,  // 32: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	104, // 33: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	125, // 34: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	125, // 35: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	10,  // 36: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	13,  // 37: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	125, // 38: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	25,  // 39: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
-	29,  // 40: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
-	13,  // 41: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	105, // 42: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	124, // 43: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	124, // 44: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	31,  // 45: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	106, // 46: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
-	25,  // 47: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	107, // 48: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	124, // 49: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	124, // 50: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	35,  // 51: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	125, // 52: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	125, // 53: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	125, // 54: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	22,  // 55: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	10,  // 56: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	108, // 57: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	22,  // 58: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	24,  // 59: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	26,  // 60: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	124, // 61: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	12,  // 62: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	109, // 63: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	110, // 64: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	124, // 65: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	124, // 66: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	111, // 67: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	112, // 68: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	45,  // 69: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	7,   // 70: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	10,  // 71: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	26,  // 72: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	113, // 73: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	124, // 74: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	26,  // 75: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	114, // 76: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
-	50,  // 77: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	4,   // 78: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	13,  // 79: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	115, // 80: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	12,  // 81: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	25,  // 82: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
-	25,  // 83: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	61,  // 84: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	116, // 85: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	117, // 86: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	62,  // 87: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	80,  // 88: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
-	26,  // 89: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	118, // 90: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	124, // 91: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	72,  // 92: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	119, // 93: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	71,  // 94: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	74,  // 95: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	75,  // 96: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	80,  // 97: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	24,  // 98: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	10,  // 99: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	80,  // 100: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	79,  // 101: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	120, // 102: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	125, // 103: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	76,  // 104: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	77,  // 105: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	125, // 106: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	75,  // 107: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	26,  // 108: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	26,  // 109: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	26,  // 110: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	26,  // 111: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	72,  // 112: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	121, // 113: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	85,  // 114: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	85,  // 115: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	87,  // 116: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
-	16,  // 117: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
-	26,  // 118: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	26,  // 119: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	122, // 120: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	26,  // 121: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	5,   // 122: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	26,  // 123: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	26,  // 124: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	125, // 125: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	123, // 126: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	94,  // 127: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	94,  // 128: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	26,  // 129: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	20,  // 130: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	20,  // 131: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	28,  // 132: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	37,  // 133: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	6,   // 134: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
-	27,  // 135: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	39,  // 136: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	42,  // 137: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	43,  // 138: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	43,  // 139: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
-	43,  // 140: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	43,  // 141: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	43,  // 142: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	46,  // 143: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	47,  // 144: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	27,  // 145: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	39,  // 146: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	27,  // 147: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	32,  // 148: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	48,  // 149: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	27,  // 150: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	39,  // 151: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	34,  // 152: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	27,  // 153: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	51,  // 154: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	52,  // 155: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	53,  // 156: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	54,  // 157: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	27,  // 158: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	55,  // 159: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	27,  // 160: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	57,  // 161: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	63,  // 162: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	64,  // 163: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	27,  // 164: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	65,  // 165: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	67,  // 166: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	36,  // 167: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	59,  // 168: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	70,  // 169: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	81,  // 170: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	82,  // 171: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	83,  // 172: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	84,  // 173: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	26,  // 174: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	88,  // 175: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	90,  // 176: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	91,  // 177: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	92,  // 178: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	92,  // 179: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	92,  // 180: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	92,  // 181: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	92,  // 182: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	93,  // 183: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	97,  // 184: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	38,  // 185: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	6,   // 186: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	30,  // 187: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
-	22,  // 188: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	40,  // 189: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	22,  // 190: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	44,  // 191: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	44,  // 192: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
-	44,  // 193: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	44,  // 194: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	44,  // 195: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	24,  // 196: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	22,  // 197: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	24,  // 198: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	41,  // 199: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	6,   // 200: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	33,  // 201: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	49,  // 202: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	76,  // 203: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	78,  // 204: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	35,  // 205: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	6,   // 206: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	25,  // 207: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	25,  // 208: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	25,  // 209: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	25,  // 210: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	25,  // 211: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	56,  // 212: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	6,   // 213: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	58,  // 214: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	6,   // 215: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	44,  // 216: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	6,   // 217: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	66,  // 218: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	68,  // 219: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	6,   // 220: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	60,  // 221: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	73,  // 222: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	73,  // 223: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	69,  // 224: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	69,  // 225: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	69,  // 226: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	86,  // 227: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	89,  // 228: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	69,  // 229: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	69,  // 230: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	89,  // 231: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	95,  // 232: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	96,  // 233: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	69,  // 234: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	69,  // 235: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	69,  // 236: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	98,  // 237: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	185, // [185:238] is the sub-list for method output_type
-	132, // [132:185] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	102, // 15: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
+	16,  // 16: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
+	18,  // 17: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
+	22,  // 18: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
+	19,  // 19: forkyard.v1.Container.depends_on:type_name -> forkyard.v1.Dependency
+	15,  // 20: forkyard.v1.Container.restart:type_name -> forkyard.v1.Restart
+	1,   // 21: forkyard.v1.ContainerStatus.state:type_name -> forkyard.v1.ContainerStatus.State
+	2,   // 22: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
+	103, // 23: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	3,   // 24: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	13,  // 25: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	104, // 26: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	8,   // 27: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	126, // 28: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	126, // 29: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	24,  // 30: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	125, // 31: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	17,  // 32: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
+	13,  // 33: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	105, // 34: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	126, // 35: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	126, // 36: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	10,  // 37: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	13,  // 38: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	126, // 39: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	26,  // 40: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
+	30,  // 41: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
+	13,  // 42: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	106, // 43: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	125, // 44: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	125, // 45: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	32,  // 46: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	107, // 47: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	26,  // 48: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
+	108, // 49: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	125, // 50: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	125, // 51: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	36,  // 52: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	126, // 53: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	126, // 54: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	126, // 55: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	23,  // 56: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	10,  // 57: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	109, // 58: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	23,  // 59: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	25,  // 60: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	27,  // 61: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	125, // 62: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	12,  // 63: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	110, // 64: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	111, // 65: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	125, // 66: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	125, // 67: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	112, // 68: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	113, // 69: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	46,  // 70: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	7,   // 71: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	10,  // 72: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	27,  // 73: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	114, // 74: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	125, // 75: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	27,  // 76: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	115, // 77: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	51,  // 78: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	4,   // 79: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	13,  // 80: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	116, // 81: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	12,  // 82: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	26,  // 83: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
+	26,  // 84: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	62,  // 85: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	117, // 86: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	118, // 87: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	63,  // 88: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	81,  // 89: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	27,  // 90: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	119, // 91: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	125, // 92: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	73,  // 93: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	120, // 94: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	72,  // 95: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	75,  // 96: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	76,  // 97: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	81,  // 98: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	25,  // 99: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	10,  // 100: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	81,  // 101: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	80,  // 102: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	121, // 103: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	126, // 104: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	77,  // 105: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	78,  // 106: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	126, // 107: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	76,  // 108: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	27,  // 109: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	27,  // 110: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	27,  // 111: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	27,  // 112: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	73,  // 113: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	122, // 114: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	86,  // 115: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	86,  // 116: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	88,  // 117: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
+	17,  // 118: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
+	27,  // 119: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	27,  // 120: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	123, // 121: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	27,  // 122: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	5,   // 123: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	27,  // 124: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	27,  // 125: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	126, // 126: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	124, // 127: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	95,  // 128: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	95,  // 129: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	27,  // 130: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	21,  // 131: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	21,  // 132: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	29,  // 133: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	38,  // 134: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	6,   // 135: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
+	28,  // 136: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	40,  // 137: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	43,  // 138: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	44,  // 139: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	44,  // 140: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	44,  // 141: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	44,  // 142: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	44,  // 143: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	47,  // 144: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	48,  // 145: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	28,  // 146: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	40,  // 147: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	28,  // 148: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	33,  // 149: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	49,  // 150: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	28,  // 151: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	40,  // 152: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	35,  // 153: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	28,  // 154: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	52,  // 155: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	53,  // 156: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	54,  // 157: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	55,  // 158: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	28,  // 159: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	56,  // 160: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	28,  // 161: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	58,  // 162: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	64,  // 163: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	65,  // 164: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	28,  // 165: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	66,  // 166: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	68,  // 167: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	37,  // 168: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	60,  // 169: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	71,  // 170: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	82,  // 171: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	83,  // 172: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	84,  // 173: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	85,  // 174: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	27,  // 175: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	89,  // 176: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	91,  // 177: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	92,  // 178: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	93,  // 179: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	93,  // 180: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	93,  // 181: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	93,  // 182: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	93,  // 183: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	94,  // 184: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	98,  // 185: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	39,  // 186: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	6,   // 187: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	31,  // 188: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	23,  // 189: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	41,  // 190: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	23,  // 191: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	45,  // 192: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	45,  // 193: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	45,  // 194: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	45,  // 195: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	45,  // 196: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	25,  // 197: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	23,  // 198: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	25,  // 199: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	42,  // 200: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	6,   // 201: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	34,  // 202: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	50,  // 203: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	77,  // 204: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	79,  // 205: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	36,  // 206: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	6,   // 207: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	26,  // 208: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	26,  // 209: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	26,  // 210: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	26,  // 211: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	26,  // 212: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	57,  // 213: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	6,   // 214: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	59,  // 215: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	6,   // 216: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	45,  // 217: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	6,   // 218: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	67,  // 219: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	69,  // 220: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	6,   // 221: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	61,  // 222: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	74,  // 223: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	74,  // 224: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	70,  // 225: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	70,  // 226: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	70,  // 227: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	87,  // 228: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	90,  // 229: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	70,  // 230: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	70,  // 231: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	90,  // 232: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	96,  // 233: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	97,  // 234: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	70,  // 235: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	70,  // 236: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	70,  // 237: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	99,  // 238: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	186, // [186:239] is the sub-list for method output_type
+	133, // [133:186] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -9942,33 +10027,33 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[22].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[23].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 		(*ForkRequest_Replaces)(nil),
 	}
-	file_api_yard_proto_msgTypes[25].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[26].OneofWrappers = []any{
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[63].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[64].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[67].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[68].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
-	file_api_yard_proto_msgTypes[69].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[74].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[76].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[70].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[75].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[77].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   118,
+			NumMessages:   119,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -53,7 +53,7 @@ func sh(t testing.TB, box *client.Sandbox, script string) string {
 
 // Install returns a snapshot of the base image with the programs added. They come from this machine, so that the
 // test needs no network.
-func Install(t *testing.T, cluster *clustertest.Cluster, programs []Program) *client.Snapshot {
+func Install(t testing.TB, cluster *clustertest.Cluster, programs []Program) *client.Snapshot {
 	box, err := cluster.Create(t.Context(), "base")
 	check(t, err)
 	var packages []string
@@ -72,7 +72,7 @@ func Install(t *testing.T, cluster *clustertest.Cluster, programs []Program) *cl
 }
 
 // readArchive passes to use the tar that the script NAME.sh writes.
-func readArchive(t *testing.T, name string, args []string, stdin string, use func(io.Reader) error) {
+func readArchive(t testing.TB, name string, args []string, stdin string, use func(io.Reader) error) {
 	script := exec.CommandContext(t.Context(), "./"+name+".sh", args...)
 	script.Dir = filepath.Join(clustertest.Checkout(), "test/programs")
 	if *packed != "" {

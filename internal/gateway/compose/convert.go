@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,7 +30,7 @@ func (r *reading) convert(project *types.Project) (services []*api.ComposeServic
 		}
 		services, containers = append(services, service), append(containers, service.Container)
 	}
-	if err := connect(project, containers); err != nil {
+	if err := cmp.Or(connect(project, containers), nameHostGateway(containers)); err != nil {
 		return nil, err
 	}
 	return services, api.CheckContainers(containers)
@@ -78,6 +79,17 @@ func (r *reading) service(project *types.Project, s types.ServiceConfig) (*api.C
 			c.DependsOn = append(c.DependsOn, &api.Dependency{Container: name, Condition: conditions[s.DependsOn[name].Condition]})
 		}
 	}
+	switch policy, most, _ := strings.Cut(s.Restart, ":"); policy {
+	case "", types.RestartPolicyNo, "false":
+	case types.RestartPolicyAlways, types.RestartPolicyUnlessStopped:
+		c.Restart = &api.Restart{Always: true}
+	default:
+		n, err := strconv.ParseUint(cmp.Or(most, "0"), 10, 32)
+		if err != nil || policy != types.RestartPolicyOnFailure {
+			return nil, unsupported("`restart: %.80s` in the service %s", s.Restart, s.Name)
+		}
+		c.Restart = &api.Restart{Most: uint32(n)}
+	}
 	memory, cpus := s.MemLimit, s.CPUS
 	if s.Deploy != nil && s.Deploy.Resources.Limits != nil {
 		memory, cpus = cmp.Or(memory, s.Deploy.Resources.Limits.MemoryBytes), cmp.Or(cpus, s.Deploy.Resources.Limits.NanoCPUs.Value())
@@ -85,7 +97,7 @@ func (r *reading) service(project *types.Project, s types.ServiceConfig) (*api.C
 	service := &api.ComposeService{
 		Container: c, Entrypoint: wordsOf(s.Entrypoint), Command: wordsOf(s.Command), HealthCheck: healthCheckOf(s.HealthCheck),
 		MemoryMb: (uint64(max(memory, 0)) + 1<<20 - 1) >> 20, Cpus: uint32(min(math.Ceil(float64(max(cpus, 0))), api.MaxCPUs)),
-		Restarts: s.Restart != "" && s.Restart != types.RestartPolicyNo, MarkedDefault: s.Extensions["x-default"] == true,
+		MarkedDefault: s.Extensions["x-default"] == true,
 	}
 	// Beside `build`, `image` only names the result.
 	if build := s.Build; build != nil && (s.Image == "" || s.PullPolicy != types.PullPolicyAlways) {
@@ -170,6 +182,22 @@ func connect(project *types.Project, containers []*api.Container) error {
 			own, theirs := networks[c.Name], networks[other.Name]
 			if own != nil && theirs != nil && !slices.ContainsFunc(own, func(name string) bool { return slices.Contains(theirs, name) }) {
 				return unsupported("`networks` that keep services apart, as they do %s and %s", other.Name, c.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// nameHostGateway replaces the word that stands for Docker's own machine. Only a container that could not reach that anyway may use it.
+func nameHostGateway(containers []*api.Container) error {
+	for _, c := range containers {
+		for _, entry := range c.ExtraHosts {
+			switch {
+			case entry.Address != "host-gateway":
+			case c.NoEgress || c.NoNetwork:
+				entry.Address = "172.17.0.1"
+			default:
+				return unsupported("`host-gateway` in `extra_hosts`, in the service %s", c.Name)
 			}
 		}
 	}

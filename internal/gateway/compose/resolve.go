@@ -38,7 +38,7 @@ func (s *Service) Resolve(ctx context.Context, project *api.ComposeProject) (*ap
 		all.Go(func() {
 			from, err := s.image(ctx, c.Image)
 			if errs[i] = ofService(c.Name, err); err == nil {
-				errs[i] = layOver(project.Services[i], from)
+				layOver(project.Services[i], from)
 			}
 		})
 	}
@@ -78,7 +78,7 @@ func limitsOf(services []*api.ComposeService) *api.Limits {
 }
 
 // layOver fills in the service's container from its image.
-func layOver(service *api.ComposeService, from *api.Image) error {
+func layOver(service *api.ComposeService, from *api.Image) {
 	c, env := service.Container, map[string]string{}
 	maps.Copy(env, from.Spec.GetEnv())
 	maps.Copy(env, c.Env)
@@ -99,10 +99,7 @@ func layOver(service *api.ComposeService, from *api.Image) error {
 	}
 	if idling.MatchString(strings.Join(c.Main(), " ")) {
 		startup.Entrypoint, startup.Cmd = nil, nil
-	} else if service.Restarts {
-		return unsupported("`restart` for a container that runs a command of its own, in the service %s", c.Name)
 	}
-	return nil
 }
 
 // checkConditions refuses a dependency that can never be met.

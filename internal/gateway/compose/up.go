@@ -19,8 +19,6 @@ import (
 const (
 	// A health check is tried far more often than its file says, so that nobody waits longer than the service takes.
 	firstPause, longestPause = 20 * time.Millisecond, time.Second
-	// anyOutput is because Docker has no limit on a container's log. Only the end of it is kept.
-	anyOutput = 1 << 62
 	// keptOutput is how much of a health check's goes into an error.
 	keptOutput = 500
 )
@@ -66,7 +64,7 @@ func (s *Service) Up(ctx context.Context, req *api.UpRequest) error {
 	}
 	for _, c := range containers { // it may have failed while the others were starting
 		status, err := u.status(ctx, c)
-		if err == nil && status.ExitCode != 0 {
+		if err == nil && status.State == api.ContainerStatus_EXITED && status.ExitCode != 0 {
 			err = exited(status)
 		}
 		if err != nil {
@@ -130,14 +128,7 @@ func (u *starting) start(ctx context.Context, c *api.Container) error {
 	if status, err := u.status(ctx, c); err != nil || status.State != api.ContainerStatus_WAITING {
 		return err
 	}
-	req := &api.ExecRequest{
-		Target: &api.Target{Key: fmt.Sprintf("main-%s-%d", c.Name, u.box.Generation())},
-		Argv:   c.Main(), Tag: api.MainTag, Background: true, MaxOutput: anyOutput, KeepStdin: c.StdinOpen,
-	}
-	if c.Tty {
-		req.Pty = &api.Window{}
-	}
-	_, err := u.box.In(c.Name).Exec(ctx, req, client.Output{})
+	_, err := u.box.Exec(ctx, c.MainRequest(fmt.Sprintf("main-%s-%d", c.Name, u.box.Generation())), client.Output{})
 	return err
 }
 
@@ -180,10 +171,8 @@ func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplet
 			return invalid("its health check has not passed in %v%s%s", patience, showing("The check says", said), showing("Its output ends with", status.Output))
 		}
 		pause := min(firstPause+given/20, longestPause)
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := sleep(ctx, pause); err != nil {
+			return err
 		}
 		took := time.Duration(result.Exit.GetTiming().GetRunUs())*time.Microsecond - result.Exit.GetStalled().Excused()
 		given += pause + max(took, 0)
@@ -199,6 +188,11 @@ func (u *starting) awaitCompletion(ctx context.Context, c *api.Container) error 
 			return err
 		case status.State == api.ContainerStatus_EXITED && status.ExitCode == 0:
 			return nil
+		case status.State == api.ContainerStatus_RESTARTING:
+			if err := sleep(ctx, longestPause/10); err != nil {
+				return err
+			}
+			continue
 		case status.State != api.ContainerStatus_RUNNING || status.Command == "":
 			return exited(status)
 		}
@@ -206,5 +200,14 @@ func (u *starting) awaitCompletion(ctx context.Context, c *api.Container) error 
 		if result.Exit == nil {
 			return err
 		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }

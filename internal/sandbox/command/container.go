@@ -35,7 +35,7 @@ func (t *Table) endContainer(ctx context.Context, req *api.SignalRequest) error 
 			if latest != nil && latest.Info.Command != req.Command { // the key has been forgotten since
 				return nil
 			}
-			return t.killContainer(r, in.index)
+			return t.stopContainer(r, in)
 		})
 	})
 }

@@ -224,9 +224,7 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 		t.serveLocked(c)
 	}
 	for _, ended := range t.ended {
-		if ended.Ending {
-			go t.finishEnding(ended)
-		}
+		t.followUpLocked(ended)
 	}
 	t.applyWeightLocked()
 	t.tidyLocked()

@@ -199,12 +199,15 @@ func (x *CommandTable) GetEndedContainers() []*EndedContainer {
 	return nil
 }
 
-// An EndedContainer is one whose main command has exited.
+// An EndedContainer is one whose main command has exited, though it may have been started again.
 type EndedContainer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *api.ContainerStatus   `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// Some of its processes may have yet to be killed.
-	Ending        bool `protobuf:"varint,2,opt,name=ending,proto3" json:"ending,omitempty"`
+	Ending bool `protobuf:"varint,2,opt,name=ending,proto3" json:"ending,omitempty"`
+	// How long after its last exit it is, or was, to be started again; and when that is, on the sandbox's monotonic clock.
+	WaitNs        int64 `protobuf:"varint,3,opt,name=wait_ns,json=waitNs,proto3" json:"wait_ns,omitempty"`
+	RestartAtNs   int64 `protobuf:"varint,4,opt,name=restart_at_ns,json=restartAtNs,proto3" json:"restart_at_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +254,20 @@ func (x *EndedContainer) GetEnding() bool {
 		return x.Ending
 	}
 	return false
+}
+
+func (x *EndedContainer) GetWaitNs() int64 {
+	if x != nil {
+		return x.WaitNs
+	}
+	return 0
+}
+
+func (x *EndedContainer) GetRestartAtNs() int64 {
+	if x != nil {
+		return x.RestartAtNs
+	}
+	return 0
 }
 
 // Unreported is what the platform has taken from a sandbox since the last result that a caller was sent.
@@ -962,10 +979,12 @@ const file_internal_sandbox_command_state_proto_rawDesc = "" +
 	"unreported\x18\xc8\x01 \x01(\v2\x1c.forkyard.sandbox.UnreportedR\n" +
 	"unreported\x12\x15\n" +
 	"\x05calls\x18\xe6\x01 \x01(\x04R\x05calls\x12L\n" +
-	"\x10ended_containers\x18\xfa\x01 \x03(\v2 .forkyard.sandbox.EndedContainerR\x0fendedContainers\"^\n" +
+	"\x10ended_containers\x18\xfa\x01 \x03(\v2 .forkyard.sandbox.EndedContainerR\x0fendedContainers\"\x9b\x01\n" +
 	"\x0eEndedContainer\x124\n" +
 	"\x06status\x18\x01 \x01(\v2\x1c.forkyard.v1.ContainerStatusR\x06status\x12\x16\n" +
-	"\x06ending\x18\x02 \x01(\bR\x06ending\"L\n" +
+	"\x06ending\x18\x02 \x01(\bR\x06ending\x12\x17\n" +
+	"\await_ns\x18\x03 \x01(\x03R\x06waitNs\x12\"\n" +
+	"\rrestart_at_ns\x18\x04 \x01(\x03R\vrestartAtNs\"L\n" +
 	"\n" +
 	"Unreported\x12\x17\n" +
 	"\alost_us\x18\x01 \x01(\x03R\x06lostUs\x12%\n" +

@@ -43,6 +43,8 @@ type Table struct {
 	// turns and loosening are for inTurn.
 	turns     chan struct{}
 	loosening atomic.Bool
+	// followingUp is held, from Inside, while a container is stopped or started again.
+	followingUp sync.Mutex
 
 	mu      sync.Mutex
 	changed chan struct{} // closed at the next change, if anybody waits
@@ -56,7 +58,8 @@ type Table struct {
 	log        commandLog
 	marks      []*Mark // none of them ever changes
 	ended      []*EndedContainer
-	run        *Run // nil when parked
+	restarting string // the container whose main command is being started again
+	run        *Run   // nil when parked
 	forks      forkCounts
 	debt       debt
 	// earlier has the sandbox's losses that Stalls does not count, and reported those of all its losses that callers have been told.

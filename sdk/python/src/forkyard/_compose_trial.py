@@ -18,7 +18,7 @@ from .sandbox import egress, limits
 
 _UNSUPPORTED = str(Unsupported(""))
 #: A service without these is an ordinary sandbox, if it is the only one.
-_NEEDS_CONTAINER = ("mounts", "hostname", "extraHosts", "aliases")
+_NEEDS_CONTAINER = ("mounts", "hostname", "extraHosts", "aliases", "restart")
 
 
 async def read_services(
@@ -78,7 +78,6 @@ def _as_container(service: Message, base: Container) -> Container:
         healthcheck=_healthcheck(service["healthCheck"]) if "healthCheck" in service else None,
         tty=own.get("tty", False),
         stdin_open=own.get("stdinOpen", False),
-        restarts=service.get("restarts", False),
     )
 
 
@@ -155,7 +154,13 @@ class ComposeTrial(Trial):
             pids = {command.command: command.pid for command in await self.box.commands()}
             started = [status for status in await self.box.containers() if status.name in waiting]
             running = [status for status in started if status.command in pids]
-            await asyncio.gather(*(self._give_head_start(s.command, pids[s.command], s.name) for s in running))
+            restarting = {_compose.name_of(service) for service in self._services if "restart" in service["container"]}
+            await asyncio.gather(
+                *(
+                    self._give_head_start(s.command, pids[s.command], s.name, may_fail=s.name in restarting)
+                    for s in running
+                )
+            )
 
     async def stop_container(self, name: str) -> None:
         """Kills all its processes, by no program that an agent could have replaced."""

@@ -115,8 +115,6 @@ class Container:
     services: Mapping[str, str] = field(default_factory=dict)
     tty: bool = False
     stdin_open: bool = False
-    #: This is refused, unless the container only idles.
-    restarts: bool = False
     #: This takes the place of the image's, and turns that off if it has no script. The task's comes after either.
     healthcheck: Healthcheck | None = None
     task_healthcheck: Healthcheck | None = None
@@ -296,8 +294,6 @@ class Trial:
         checks = [check for check in (c.healthcheck or own, c.task_healthcheck) if check and check.script]
         if not argv or _IDLING.fullmatch(" ".join(argv)):
             return [], checks
-        if c.restarts:
-            raise Unsupported("`restart` for a container that runs a command of its own")
         return argv, checks
 
     async def _run_entrypoint(self, argv: list[str]) -> AsyncCommand:
@@ -306,7 +302,9 @@ class Trial:
         request = _command(argv) | {"env": dict(c.env), "maxOutput": 1 << 62, "keepStdin": c.stdin_open}
         return await self.box._start(request | ({"pty": {}} if c.tty else {}))
 
-    async def _give_head_start(self, command: str, pid: int | None, container: str | None = None) -> None:
+    async def _give_head_start(
+        self, command: str, pid: int | None, container: str | None = None, *, may_fail: bool = False
+    ) -> None:
         """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
         given, look = 0.0, f'tr "\\0" " " </proc/{pid}/cmdline'
         while given < _HEAD_START:  # not by our clock, which runs through a pause
@@ -316,7 +314,7 @@ class Trial:
             if _IDLING.fullmatch(now.stdout.strip()):
                 return
             if all(running.command != command for running in await self.box.commands()):
-                if (await self.box.command(command).wait()).exit_code != 0:
+                if not may_fail and (await self.box.command(command).wait()).exit_code != 0:
                     whose = f"the command of {container}" if container else "the container's command"
                     raise NotReady(f"{whose} has failed:\n{await self.box.log()}")
                 return

@@ -87,12 +87,14 @@ class ContainerStatus:
 
     name: str
     #: One that has exited takes no commands, unless it is the default container. Its files can still be read.
-    state: Literal["waiting", "running", "exited"]
+    state: Literal["waiting", "running", "exited", "restarting"]
     #: The id for `Sandbox.command`. It is empty for a container that only idles.
     command: str
     exit_code: int
     #: The end of that command's two outputs.
     output: str
+    #: How often its `restart` has started it again.
+    restarts: int
 
 
 @dataclass(frozen=True)

@@ -55,7 +55,7 @@ def test_rewards_natively(tmp_path):
     tasks = tmp_path / "tasks"
     write_docker_tasks(tasks)
     compose = "docker-compose.yaml"
-    write_task(tasks / "several", files={compose: "services: {db: {image: postgres}}"})
+    write_task(tasks / "dies", files={compose: "services: {db: {image: base, command: 'false'}}"})
     write_task(tasks / "privileged", files={compose: "services: {main: {privileged: true}}"})
     write_task(tasks / "compose", files={compose: "services: {main: {environment: [A=b]}}"}, check="[ $A = b ]")
     write_task(
@@ -77,10 +77,41 @@ def test_rewards_natively(tmp_path):
     rewards = {task: trial.reward for task, trial in found.items() if not trial.error}
     assert rewards == dict(variables=1, unsolved=0, cmd=1, compose=1, entrypoint=1, checked=1, limits=1), found
     assert [trial for trial in trials if trial.error and trial.reward is not None] == []
-    assert "several containers (main, db)" in found["several"].error
+    assert found["dies"].error.startswith("HealthcheckError") and " db" in found["dies"].error
     assert "`privileged`" in found["privileged"].error
     assert "line 2" in found["broken"].error and "because" in found["broken"].error
     assert found["unhealthy"].error.startswith("HealthcheckError")
+
+
+def test_a_task_of_several_containers_is_prepared_once(tmp_path):
+    compose = """
+services:
+  main: {depends_on: {ledger: {condition: service_healthy}}}
+  ledger:
+    build: ledger
+    command: sh -c 'cat /proc/sys/kernel/random/uuid >/srv/drawn; exec python3 -m http.server -d /srv 8000 2>/seen'
+    healthcheck: {test: curl -sf localhost:8000/drawn}
+"""
+    config = """artifacts = [{source = "/evidence", service = "ledger"}]
+[[verifier.collect]]
+service = "ledger"
+command = "grep -c solved /seen >/evidence; curl -s main:8000 >/dev/null; echo $? >>/evidence"
+[verifier]
+environment_mode = "separate"
+"""
+    task = write_task(
+        tmp_path / "task",
+        config=config,
+        files={"docker-compose.yaml": compose, "ledger/Dockerfile": "FROM base\n"},
+        solution="""curl -s ledger:8000/drawn >/logs/agent/drawn; curl -s ledger:8000/solved; [ ! -e /seen ] || exit
+python3 -m http.server 8000 &>/dev/null &
+until curl -s main:8000; do sleep 0.1; done""",
+        check='[ "$(xargs </evidence)" = "1 7" ]',  # by then the agent's own server has been stopped
+    )
+    (task / "tests/Dockerfile").write_text("FROM base\nCOPY . /tests\n")
+    trials = harbor_run(task, tmp_path / "jobs", NATIVE, "-a", "oracle", "-k", "3")
+    assert [trial.reward for trial in trials] == [1] * 3, trials
+    assert len({(trial.directory / "agent/drawn").read_text() for trial in trials}) == 1
 
 
 @pytest.mark.parametrize(("fork", "attempts", "installs"), [("true", 16, 1), ("false", 3, 3)])

@@ -88,14 +88,40 @@ services:
     assert (result.stdout, spec.limits.memory_mb, spec.network.open) == ("given default 3 built\n", 1024, False)
 
     for compose, named in {
-        "services: {default: {image: base}, db: {image: base}}": r"several containers \(default, db\)",
+        "services: {web: {image: base}, db: {image: base}}": "none is called `default`",
         "services: {default: {image: base, cap_add: [SYS_ADMIN], volumes: ['/a:/b']}}": "`cap_add`, `volumes`",
         "services: {default: {image: base, network_mode: host}}": "`network_mode`",
         "services: {default: {image: '${UNSET}'}}": "unset",
-        "services: {default: {image: base, command: python3 -m http.server, restart: always}}": "`restart`",  # CN-16
+        "services: {default: {image: base, command: python3 -m http.server, restart: often}}": "`restart",  # CN-16
     }.items():
         with pytest.raises(ValueError, match=named):
             await start(tmp_path, compose)
+
+
+async def test_each_service_is_a_sandbox(tmp_path):
+    compose = """
+services:
+  victim:
+    image: base
+    command: python3 -m http.server -d /srv 8000
+    environment: [WORD=$SAMPLE_METADATA_WORD]
+    healthcheck: {test: curl -s localhost:8000}
+    networks: [inside]
+  agent: {image: base, command: tail -f /dev/null, x-default: true, depends_on: [victim], networks: [inside]}
+networks: {inside: {internal: true}}
+"""
+    sandboxes = await start(tmp_path, compose)
+    try:
+        assert list(sandboxes) == ["agent", "victim"]
+        agent, victim = sandboxes.values()
+        await victim.write_file("/srv/flag", (await victim.exec(["printenv", "WORD"])).stdout)
+        assert (await agent.exec(["sh", "-c", "curl -s victim:8000/flag; echo $WORD"])).stdout == "given\n\n"
+        assert await victim.read_file("/srv/flag") == "given\n"
+        with pytest.raises(FileNotFoundError):
+            await agent.read_file("/srv/flag")
+        assert (await victim.connection()).command.endswith("--container victim")
+    finally:
+        await Provider.sample_cleanup("checks", None, sandboxes, False)
 
 
 async def test_a_container_has_its_console(tmp_path):

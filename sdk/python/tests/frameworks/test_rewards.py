@@ -58,8 +58,12 @@ def test_passing_ones_own_memory_limit_is_scored(tmp_path):
 
 def test_a_task_of_several_containers_is_not_scored_as_failed(tmp_path):
     compose = "services: {web: {image: base, command: python3 -m http.server 8000}}"
-    task = write_task(tmp_path / "task", files={"docker-compose.yaml": compose}, check="curl -sf web:8000")
-    assert reward(task, NATIVE, "-a", "oracle") is None
+    task = write_task(
+        tmp_path / "task",
+        files={"docker-compose.yaml": compose},
+        check="curl -sf --retry 60 --retry-connrefused web:8000",
+    )
+    assert reward(task, NATIVE, "-a", "oracle") == 1
 
 
 def test_harbors_own_timeout_after_a_pause_is_not_scored(tmp_path):
