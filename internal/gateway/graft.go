@@ -84,6 +84,9 @@ func (g *Gateway) graftedSource(ctx context.Context, req *api.ForkRequest) (sour
 		err = ledger.ErrConflict // a source has changed
 	}
 	from.record = ledger.Grafted{Snapshot: snap, Onto: from.record}
+	if ask.Containers && err == nil {
+		from.record = ledger.OfContainers(snap)
+	}
 	return from, err
 }
 

@@ -35,6 +35,14 @@ type Grafted struct {
 	Onto Record
 }
 
+// OfContainers is the source for a sandbox with containers, whose disk is snap. It descends from none of their images, which a repeat
+// of its fork may have built under other names.
+func OfContainers(snap *Snapshot) Grafted {
+	origin := &Image{Name: "compose file", Created: snap.Created}
+	origin.was = origin
+	return Grafted{snap, origin}
+}
+
 // originOf returns the record that the children of a source descend from.
 func originOf(source Record) Record {
 	if grafted, ok := source.(Grafted); ok {

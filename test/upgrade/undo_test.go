@@ -1,7 +1,10 @@
 package upgrade
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 func useEverything(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
 	ctx := t.Context()
 	useDocker(t, c)
+	useContainers(t, c)
 	sh(t, box, "head -c 8M /dev/urandom >/large; echo out; echo err >&2")
 	sh(t, box, `rm -f /filled*; python3 -c '
 import os, signal
@@ -38,6 +42,18 @@ until [ $(ls / | grep -c ^filled) = 2 ]; do sleep 0.01; done`)
 	check(t, children[2].PauseAndHold(ctx))
 	_, err = c.Pause(ctx, client.Batch{Sandboxes: append(children[:2], box)})
 	check(t, err)
+}
+
+// useContainers leaves a paused sandbox in which a container has ended, if the cluster's level allows that.
+func useContainers(t *testing.T, c *clustertest.Cluster) {
+	file := filepath.Join(t.TempDir(), "compose.yaml")
+	check(t, os.WriteFile(file, []byte("services: {job: {image: base, command: 'true'}, main: {image: base, depends_on: {job: {condition: service_completed_successfully}}}}"), 0o600))
+	box, err := c.CreateCompose(t.Context(), []string{file}, client.Options{Queue: patience})
+	if api.KindOf(err) == api.Invalid && strings.Contains(err.Error(), "raise-level") {
+		return
+	}
+	check(t, err)
+	check(t, box.Pause(t.Context()))
 }
 
 func TestAnUpgradeCanBeUndoneUntilTheLevelIsRaised(t *testing.T) {

@@ -172,7 +172,7 @@ func connect(project *types.Project, containers []*api.Container) error {
 		case s.NetworkMode == "bridge":
 			networks[c.Name] = []string{dockersOwn}
 		case s.NetworkMode != "":
-			return unsupported("`network_mode: %.80s` in the service %s", s.NetworkMode, c.Name)
+			return unsupported("`network_mode` %.80s in the service %s", s.NetworkMode, c.Name)
 		default:
 			networks[c.Name] = slices.Sorted(maps.Keys(s.Networks))
 			c.NoEgress = !slices.ContainsFunc(networks[c.Name], func(name string) bool { return !project.Networks[name].Internal })

@@ -92,7 +92,7 @@ func TestWhatCannotBeDoneIsRefusedByName(t *testing.T) {
 		service("cap_add: [SYS_ADMIN], volumes: ['/a:/b']"):      "`cap_add`, `volumes` other than named ones in the service a",
 		service("deploy: {resources: {limits: {pids: 10}}}"):     "`deploy.resources.limits.pids` in the service a",
 		service("networks: {default: {ipv4_address: 10.0.0.2}}"): "`networks.ipv4_address`",
-		service("network_mode: host"):                            "`network_mode: host` in the service a",
+		service("network_mode: host"):                            "`network_mode` host in the service a",
 		service("network_mode: bridge"):                          "keep services apart, as they do a and b",
 		service("build: https://example.org/repository.git"):     "not a directory",
 		service("command: 'echo ${A:-x}$UNSET'"):                 "UNSET is unset",

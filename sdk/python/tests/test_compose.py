@@ -170,7 +170,7 @@ async def test_a_service_is_started_again_as_its_file_says(yard, labels, compose
 async def test_services_are_built_and_started_in_order(yard, labels, compose, tmp_path, monkeypatch):
     (tmp_path / "seed").mkdir()
     (tmp_path / "seed/Dockerfile").write_text(
-        "FROM base\nARG WORD\nRUN install -d -o user /run/data && echo $WORD >/run/data/built\nUSER user\n"
+        "FROM base\nARG WORD\nRUN install -d -o user /run/data\nUSER user\nRUN echo $WORD >/run/data/built\n"
         'ENTRYPOINT ["sh", "-c"]\nCMD ["sleep 0.2; echo seeded >>/var/run/data/built"]\n'
     )
     monkeypatch.setenv("WORD", "given")
@@ -213,7 +213,7 @@ async def test_services_are_built_and_started_in_order(yard, labels, compose, tm
         ({"privileged": True}, "`privileged` in the service db"),
         ({"image": "not an image"}, "the service db: "),
         ({"build": "nowhere"}, "the service db: .*nowhere"),
-        ({"build": "."}, "the service db: line 2"),
+        ({"build": "."}, "the service db: Dockerfile line 2"),
         ({"command": "absent"}, "the service db: cannot run absent"),
         ({"command": "sh -c 'echo why >&2; exit 3'", "healthcheck": SERVES}, "db: it has exited with 3.*\nwhy"),
         (

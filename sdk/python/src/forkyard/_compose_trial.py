@@ -149,18 +149,14 @@ class ComposeTrial(Trial):
 
     async def _start_rest(self) -> None:
         await self._note_start()
-        if waiting := {status.name for status in await self.box.containers() if status.state == "waiting"}:
-            await self._up()
-            pids = {command.command: command.pid for command in await self.box.commands()}
-            started = [status for status in await self.box.containers() if status.name in waiting]
-            running = [status for status in started if status.command in pids]
-            restarting = {_compose.name_of(service) for service in self._services if "restart" in service["container"]}
-            await asyncio.gather(
-                *(
-                    self._give_head_start(s.command, pids[s.command], s.name, may_fail=s.name in restarting)
-                    for s in running
-                )
-            )
+        if not (waiting := {status.name for status in await self.box.containers() if status.state == "waiting"}):
+            return
+        await self._up()
+        running = [command for command in await self.box.commands() if command.container in waiting]
+        await asyncio.gather(*(self._give_head_start(one.command, one.pid, one.container) for one in running))
+        for status in await self.box.containers():
+            if status.state == "exited" and status.exit_code != 0:
+                raise NotReady(f"the service {status.name} has exited with {status.exit_code}:\n{status.output}")
 
     async def stop_container(self, name: str) -> None:
         """Kills all its processes, by no program that an agent could have replaced."""

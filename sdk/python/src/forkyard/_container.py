@@ -192,7 +192,8 @@ class Trial:
         argv, checks = await self._startup()
         if argv and not checks:
             command = await self._run_entrypoint(argv)
-            await self._give_head_start(command.id, command.pid)
+            if await self._give_head_start(command.id, command.pid) and (await command.wait()).exit_code != 0:
+                raise NotReady(f"the container's command has failed:\n{await self.box.log()}")
 
     async def restore(self, snapshot: str) -> None:
         """Starts the sandbox as a fork of that snapshot."""
@@ -302,24 +303,20 @@ class Trial:
         request = _command(argv) | {"env": dict(c.env), "maxOutput": 1 << 62, "keepStdin": c.stdin_open}
         return await self.box._start(request | ({"pty": {}} if c.tty else {}))
 
-    async def _give_head_start(
-        self, command: str, pid: int | None, container: str | None = None, *, may_fail: bool = False
-    ) -> None:
-        """Gives a command the head start that it has under Docker, unless it gets as far as idling sooner."""
+    async def _give_head_start(self, command: str, pid: int | None, container: str | None = None) -> bool:
+        """Gives a command the head start that it has under Docker, unless it idles sooner. Says whether it has ended."""
         given, look = 0.0, f'tr "\\0" " " </proc/{pid}/cmdline'
         while given < _HEAD_START:  # not by our clock, which runs through a pause
             now = Result(_CANNOT_RUN, b"", b"")
             with contextlib.suppress(Invalid):  # its image has no shell, or its container has ended
                 now = await self.box.exec(look, user="0", container=container, logged=False)
             if _IDLING.fullmatch(now.stdout.strip()):
-                return
+                break
             if all(running.command != command for running in await self.box.commands()):
-                if not may_fail and (await self.box.command(command).wait()).exit_code != 0:
-                    whose = f"the command of {container}" if container else "the container's command"
-                    raise NotReady(f"{whose} has failed:\n{await self.box.log()}")
-                return
+                return True
             await asyncio.sleep(0.1)
             given += 0.1 + _time_had(now)
+        return False
 
     async def _await_health(self, check: Healthcheck) -> None:
         given, delay = 0.0, 0.05

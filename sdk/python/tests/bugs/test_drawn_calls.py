@@ -32,6 +32,9 @@ class Box:
 
 
 class Play:
+    #: The container that has the file, and what a sandbox is created from.
+    container = compose = None
+
     def __init__(self, cluster, onlooker, yard, seed):
         self.cluster, self.onlooker, self.yard, self.random = cluster, onlooker, yard, random.Random(seed)
         self.boxes, self.snapshots, self.sent = [], [], []
@@ -63,26 +66,28 @@ class Play:
         if len(self.boxes) >= MOST_BOXES:
             return
         if not self.snapshots:
-            self.boxes.append(Box(await self.yard.create(labels=labels, queue=60), labels, None, None))
+            self.boxes.append(
+                Box(await self.yard.create(compose=self.compose, labels=labels, queue=60), labels, None, None)
+            )
             return
         snapshot, text = self.random.choice(self.snapshots)
         self.boxes += [Box(child, labels, text, text) for child in await snapshot.fork(2, labels=labels, queue=60)]
 
     async def write(self):
         text = f"{self.random.random()};"
-        box, _ = await self.on_one(lambda handle, _: handle.write("/f", text))
+        box, _ = await self.on_one(lambda handle, _: handle.write("/f", text, container=self.container))
         if box:
             box.text = text
 
     async def append(self):
-        box, _ = await self.on_one(lambda handle, _: handle.exec("printf + >>/f"))
+        box, _ = await self.on_one(lambda handle, _: handle.exec("printf + >>/f", container=self.container))
         if box:
             box.text = (box.text or "") + "+"
 
     async def remove(self):
         async def call(handle, box):
             with pytest.raises(NotFound) if box.text is None else contextlib.nullcontext():
-                await handle.remove("/f")
+                await handle.remove("/f", container=self.container)
             box.text = None
 
         await self.on_one(call)
@@ -178,7 +183,7 @@ class Play:
         for box in self.boxes:
             if box.state == "live":
                 with pytest.raises(NotFound) if box.text is None else contextlib.nullcontext():
-                    assert (await box.handle.read("/f")).decode() == box.text
+                    assert (await box.handle.read("/f", container=self.container)).decode() == box.text
 
     @contextlib.contextmanager
     def recording(self):
@@ -210,11 +215,38 @@ async def test_drawn_calls_with_holds_do_as_the_model_does(seed):
     await draw(seed, WEIGHTS | {"hold": 15}, STEPS // 3)
 
 
-async def draw(seed, weights, steps):
+SIDECAR = """
+services:
+  main: {image: base}
+  side: {image: base, command: python3 -m http.server, healthcheck: {test: curl -s localhost:8000, retries: 100}}
+"""
+
+
+class PlayInSidecar(Play):
+    container = "side"
+
+    async def compare(self):
+        await super().compare()
+        for box in self.boxes:
+            if box.state == "live":
+                served = await box.handle.exec("[ ! -e /f ] && curl -sf side:8000/f")
+                assert (served.exit_code, served.stdout) == ((22, "") if box.text is None else (0, box.text))
+
+
+@pytest.mark.known
+@pytest.mark.parametrize("seed", [int(os.environ.get("FORKYARD_SEED", "1"))])
+@pytest.mark.timeout(900)
+async def test_drawn_calls_to_a_sidecar_do_as_the_model_does(seed, tmp_path, monkeypatch):
+    (tmp_path / "compose.yaml").write_text(SIDECAR)
+    monkeypatch.setattr(PlayInSidecar, "compose", tmp_path / "compose.yaml")
+    await draw(seed, WEIGHTS | {"crash": 2}, STEPS // 3, PlayInSidecar)
+
+
+async def draw(seed, weights, steps, kind=Play):
     with contextlib.closing(Cluster()) as cluster:
         onlooker = cluster.start()
         async with AsyncClient() as yard:
-            play = Play(cluster, onlooker, yard, seed)
+            play = kind(cluster, onlooker, yard, seed)
             bounds = Bounds(play, seed)
             for step in range(steps):
                 name = play.random.choices(list(weights), list(weights.values()))[0] if play.boxes else "create"
