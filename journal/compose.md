@@ -43,6 +43,7 @@ A main command is an ordinary background command with a tag, so captures, logs a
 - **A command that only idles is not run.** Under Docker it is process 1, which `pkill sleep` cannot kill. Ours could be killed, and would end the container.
 - **The default container outlives its main command,** for the same reason, and because a sandbox of one container always has.
 - **Health checks poll** from 20 ms, at a twentieth of the time so far. With Docker's `interval` a start would wait up to 30 s for nothing.
+- **`Up` spends its key in etcd.** It starts nothing twice, so we first thought that it needed none. The random test of the API found that a late try of it resumed a paused sandbox.
 - **In the providers only what is checked starts before the snapshot,** as for one container ([providers.md](providers.md)). A first version looked for a failed sidecar only among those that were still running, and scored a task whose sidecar had died at once.
 
 ## Left to do

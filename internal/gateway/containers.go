@@ -12,14 +12,29 @@ import (
 )
 
 // composeService implements the Compose service.
-type composeService struct{ *compose.Service }
+type composeService struct {
+	*compose.Service
+	gateway *Gateway
+}
 
+// Up spends its key, as a late try would otherwise resume a sandbox that has been paused since (rule 14).
 func (s composeService) Up(ctx context.Context, req *api.UpRequest, out *connect.ServerStream[api.Empty]) error {
 	if err := checkTarget(req.Target); err != nil {
 		return err
 	}
 	defer keepAlive(out.Send, &api.Empty{}).close()
-	return s.Service.Up(ctx, req)
+	_, err := s.gateway.onceDone(ctx, "up", req.Target.Sandbox, req.Target.Key, func(once string) error {
+		if once == "" {
+			return s.Service.Up(ctx, req)
+		}
+		if spent, err := s.gateway.ledger.Keys.Spent(ctx, once); spent || err != nil {
+			return err
+		}
+		ctx, cancel := untilSpent(ctx, s.gateway.ledger, once, ticketLife)
+		defer cancel()
+		return s.Service.Up(ctx, req)
+	})
+	return err
 }
 
 // checkForkOfContainers is for any fork, and passes one that gives no containers.

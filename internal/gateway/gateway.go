@@ -149,7 +149,7 @@ func (g *Gateway) handler(more ...connect.HandlerOption) http.Handler {
 	mux.Handle(path, g.guard(g.tickets.stamp(handler)))
 	path, handler = apiconnect.NewGuestHandler(guest{g, make(readSlots, maxLargeReads)}, options)
 	mux.Handle(path, g.guard(g.tickets.stamp(chargeBodies(handler))))
-	path, handler = apiconnect.NewComposeHandler(composeService{g.compose}, options)
+	path, handler = apiconnect.NewComposeHandler(composeService{g.compose, g}, options)
 	mux.Handle(path, g.guard(g.tickets.stamp(handler)))
 	mux.Handle("GET /dial/{sandbox}/{port}", g.guard(http.HandlerFunc(g.serveDial)))
 	mux.Handle("GET /reach/{sandbox}", g.guard(http.HandlerFunc(g.serveReach)))

@@ -304,7 +304,7 @@ class Trial:
         return await self.box._start(request | ({"pty": {}} if c.tty else {}))
 
     async def _give_head_start(self, command: str, pid: int | None, container: str | None = None) -> bool:
-        """Gives a command the head start that it has under Docker, unless it idles sooner. Says whether it has ended."""
+        """Gives a command the head start that it has under Docker, unless it idles sooner. True if it has ended."""
         given, look = 0.0, f'tr "\\0" " " </proc/{pid}/cmdline'
         while given < _HEAD_START:  # not by our clock, which runs through a pause
             now = Result(_CANNOT_RUN, b"", b"")
