@@ -2864,7 +2864,9 @@ type Graft struct {
 	//	*Graft_Image
 	Source isGraft_Source `protobuf_oneof:"source"`
 	// What to take, where "/" is all. If it is empty, that is whatever the source has at `path`, even nothing.
-	SourcePath    string `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
+	SourcePath string `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
+	// On whichever side has containers, the path is that container's, as in Target. It may be in a volume, but no volume may be beneath it.
+	Container     string `protobuf:"bytes,250,opt,name=container,proto3" json:"container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2934,6 +2936,13 @@ func (x *Graft) GetImage() string {
 func (x *Graft) GetSourcePath() string {
 	if x != nil {
 		return x.SourcePath
+	}
+	return ""
+}
+
+func (x *Graft) GetContainer() string {
+	if x != nil {
+		return x.Container
 	}
 	return ""
 }
@@ -9000,13 +9009,14 @@ const file_api_yard_proto_rawDesc = "" +
 	"\tto_replay\x18\x04 \x01(\bR\btoReplay\"E\n" +
 	"\aSilence\x12\x1c\n" +
 	"\tsandboxes\x18\x01 \x03(\tR\tsandboxes\x12\x1c\n" +
-	"\tunchanged\x18\x02 \x01(\bR\tunchanged\"|\n" +
+	"\tunchanged\x18\x02 \x01(\bR\tunchanged\"\x9b\x01\n" +
 	"\x05Graft\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
 	"\x05image\x18\x03 \x01(\tH\x00R\x05image\x12\x1f\n" +
 	"\vsource_path\x18\x04 \x01(\tR\n" +
-	"sourcePathB\b\n" +
+	"sourcePath\x12\x1d\n" +
+	"\tcontainer\x18\xfa\x01 \x01(\tR\tcontainerB\b\n" +
 	"\x06source\"\xae\x01\n" +
 	"\x16DeleteSnapshotsRequest\x12G\n" +
 	"\x06labels\x18\x01 \x03(\v2/.forkyard.v1.DeleteSnapshotsRequest.LabelsEntryR\x06labels\x12\x10\n" +

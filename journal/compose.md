@@ -21,6 +21,7 @@ The call is in three parts, `Read`, `Resolve` and `Up`, with the ordinary `Build
 
 ## The disk
 Each container's root is a graft of its image, and each volume a graft of the image's directory at its path. So nothing is copied, and two containers of one image share their chunks.
+A user's own grafts were first refused, since a path of the whole disk would hand a grader the sidecars. But `grade(files=)` is how rollouts are scored, so each side's path now goes through its container's root and volumes.
 
 ## What the public files needed
 We count a file as accepted if `Read` passes it. None was run, as their images are in registries that we could not reach.
@@ -48,6 +49,5 @@ A main command is an ordinary background command with a tag, so captures, logs a
 
 ## Left to do
 - A limit on memory for each container. All share one cgroup.
-- Grafts to and from a container. A path would have to be taken through its volumes, and the check for files in use through its root.
 - Names by DNS. They are only in `/etc/hosts`, which nginx's `resolver` does not read.
 - Networks that keep services apart. None of these files needed that.

@@ -67,18 +67,11 @@ func containerGrafts(containers []*api.Container) (grafts []*api.Graft) {
 	return grafts
 }
 
-// checkNoneHasContainers is for the sources of a graft. A path in one with containers would be the whole disk's, where the sidecars' secrets are.
+// checkNoneHasContainers is for the images of containers.
 func checkNoneHasContainers(sources []ledger.Record) error {
 	for _, source := range sources {
-		var spec *api.Spec
-		switch record := source.(type) {
-		case *ledger.Image:
-			spec = record.Spec
-		case *ledger.Snapshot:
-			spec = record.Spec
-		}
-		if len(spec.GetContainers()) > 0 {
-			return invalid("a snapshot or an image with containers cannot give or take a graft, nor be a container's image; copy the files instead")
+		if image, ok := source.(*ledger.Image); ok && len(image.Spec.GetContainers()) > 0 {
+			return invalid("the image %s has containers of its own, so it cannot be that of one", image.Name)
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -68,7 +67,10 @@ func (g *Gateway) graftedSource(ctx context.Context, req *api.ForkRequest) (sour
 	}
 	sources, id, err := g.ledger.ReadGraft(ctx, ask)
 	if err == nil {
-		err = cmp.Or(checkImageDigests(sources, req.Digests), checkNoneHasContainers(sources))
+		err = checkImageDigests(sources, req.Digests)
+	}
+	if err == nil && ask.Containers {
+		err = checkNoneHasContainers(sources)
 	}
 	if err != nil {
 		return from, err

@@ -35,10 +35,10 @@ func (h *Host) graft(ctx context.Context, id string, req *api.GraftRequest, sour
 	if err := h.snapshotRefusal(); err != nil {
 		return err
 	}
-	roots := make([]snapshot.Root, len(sources))
+	roots := make([]sandbox.Source, len(sources))
 	for i, source := range sources {
-		roots[i] = *ledger.RootOf(source)
-		if err := h.checkStillStored(ctx, roots[i]); err != nil {
+		roots[i] = sandbox.Source{Root: *ledger.RootOf(source), Spec: specOf(source)}
+		if err := h.checkStillStored(ctx, roots[i].Root); err != nil {
 			return err
 		}
 	}
@@ -49,14 +49,14 @@ func (h *Host) graft(ctx context.Context, id string, req *api.GraftRequest, sour
 	if req.Containers {
 		manifest, err = sandbox.ContainersDisk(ctx, h.chunks, writer, req.Grafts, roots[1:])
 	} else {
-		manifest, err = sandbox.Graft(ctx, h.ledger.Level(), h.chunks, writer, roots[0], req.Grafts, roots[1:])
+		manifest, err = sandbox.Graft(ctx, h.ledger.Level(), h.chunks, writer, req.Grafts, roots)
 	}
 	if err != nil {
 		return err
 	}
 	root, err := snapshot.Write(ctx, writer, manifest)
 	if err == nil {
-		err = h.runtime.TryGraft(ctx, root, roots[0], manifest.State, limitsOf(sources[0]))
+		err = h.runtime.TryGraft(ctx, root, roots[0].Root, manifest.State, roots[0].Spec.GetLimits())
 	}
 	if err != nil {
 		return err
@@ -95,9 +95,9 @@ func (h *Host) anyMoved(ctx context.Context, records []ledger.Record) bool {
 	return false
 }
 
-func limitsOf(source ledger.Record) *api.Limits {
+func specOf(source ledger.Record) *api.Spec {
 	if image, ok := source.(*ledger.Image); ok {
-		return image.Spec.GetLimits()
+		return image.Spec
 	}
-	return source.(*ledger.Snapshot).Spec.GetLimits()
+	return source.(*ledger.Snapshot).Spec
 }

@@ -25,6 +25,9 @@ func (l *Ledger) ReadGraft(ctx context.Context, req *api.GraftRequest) (sources 
 			return nil, "", err
 		}
 		sources, parts = append(sources, read[name]), append(parts, RootOf(read[name]).Digest().String(), graft.GetPath(), graft.GetSourcePath())
+		if graft.GetContainer() != "" {
+			parts = append(parts, graft.Container)
+		}
 	}
 	return sources, DeriveID(parts...), nil
 }

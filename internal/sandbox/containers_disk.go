@@ -16,10 +16,10 @@ import (
 // ContainersDisk returns the first state of a sandbox with containers. Each graft is a directory of the image whose root is in sources.
 // One without a source path, or whose image has no directory there, is empty. As in Docker, a volume that has several takes the first
 // that has any files, or else the owner and the mode of the last.
-func ContainersDisk(ctx context.Context, r snapshot.Reader, sink pack.Sink, grafts []*api.Graft, sources []snapshot.Root) (*snapshot.Manifest, error) {
+func ContainersDisk(ctx context.Context, r snapshot.Reader, sink pack.Sink, grafts []*api.Graft, sources []Source) (*snapshot.Manifest, error) {
 	var disk snapshot.Tree
 	for i, graft := range grafts {
-		image, err := snapshot.OpenFiles(ctx, r, sources[i])
+		image, err := snapshot.OpenFiles(ctx, r, sources[i].Root)
 		if err != nil {
 			return nil, classify(err)
 		}
@@ -68,4 +68,33 @@ func findDirectory(ctx context.Context, r snapshot.Reader, tree snapshot.Tree, n
 		}
 	}
 	return snapshot.Find(ctx, r, tree, done)
+}
+
+// pathOnDisk returns where a path of the container at an index is. Without containers, that is the path itself.
+func (all containers) pathOnDisk(index int, name string) string {
+	if index >= len(all) {
+		return name
+	}
+	return path.Clean(all.describe(index).PathOnDisk(name))
+}
+
+// graftedPath is pathOnDisk for one side of a graft. A graft is one directory of the disk, so it cannot span a volume and what is around that.
+func (all containers) graftedPath(container, name string) (string, error) {
+	if len(all) == 0 {
+		return name, nil
+	}
+	named := &api.Spec{}
+	for _, c := range all {
+		named.Containers = append(named.Containers, &api.Container{Name: c.Name})
+	}
+	index, err := named.ContainerIndex(container)
+	if err != nil {
+		return "", err
+	}
+	for _, m := range all[index].Mounts {
+		if strings.HasPrefix(string(m.Path), strings.TrimSuffix(name, "/")+"/") {
+			return "", api.Errorf(api.Invalid, "a graft cannot take or replace %s of the container %s, as a volume is at %q", name, all[index].Name, m.Path)
+		}
+	}
+	return all.pathOnDisk(index, name), nil
 }

@@ -17,9 +17,19 @@ import (
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
-// Graft returns the state onto with grafts, whose sources have those roots, in the formats of a level.
-func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sink, onto snapshot.Root, grafts []*api.Graft, sources []snapshot.Root) (*snapshot.Manifest, error) {
-	manifest, err := snapshot.Open(ctx, r, onto)
+// A Source is a snapshot or an image, as a graft needs it.
+type Source struct {
+	snapshot.Root
+	Spec *api.Spec
+}
+
+// Graft returns the state of the first source with grafts, which are of the others, in the formats of a level.
+func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sink, grafts []*api.Graft, all []Source) (*snapshot.Manifest, error) {
+	var sources []snapshot.Root
+	for _, source := range all[1:] {
+		sources = append(sources, source.Root)
+	}
+	manifest, err := snapshot.Open(ctx, r, all[0].Root)
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -28,8 +38,11 @@ func Graft(ctx context.Context, at level.Level, r snapshot.Reader, sink pack.Sin
 		return nil, err
 	}
 	g := &grafter{reader: r, sink: sink, files: manifest.Files, shared: manifest.Files.MaxIno()}
-	if g.inUse, err = process.PathsInUse(state.Processes); err == nil {
-		err = g.addAll(ctx, grafts, sources)
+	if g.containers, err = containersOf(state, Options{Spec: all[0].Spec}); err != nil {
+		return nil, err
+	}
+	if g.inUse, err = process.PathsInUse(state.Processes, g.containers.pathOnDisk); err == nil {
+		err = g.addAll(ctx, grafts, all[1:])
 	}
 	if err == nil {
 		err = noteGraftsLeftImage(ctx, r, state, grafts, sources)
@@ -62,45 +75,73 @@ type grafter struct {
 	// rollout is the first source that keeps its numbers. No other graft gets those that it has above shared.
 	rollout snapshot.Tree
 	shared  uint64
+	// containers are those of the state that it adds to.
+	containers containers
 }
 
-func staysInPlace(graft *api.Graft) bool { return cmp.Or(graft.SourcePath, graft.Path) == graft.Path }
+// A placedGraft has its source's files, and its paths on the two disks.
+type placedGraft struct {
+	*api.Graft
+	tree     snapshot.Tree
+	at, from string
+}
 
-func (g *grafter) addAll(ctx context.Context, grafts []*api.Graft, sources []snapshot.Root) (err error) {
-	trees := make([]snapshot.Tree, len(sources))
+func (p placedGraft) staysInPlace() bool { return p.at == p.from }
+
+func (g *grafter) place(ctx context.Context, graft *api.Graft, source Source) (placedGraft, error) {
+	manifest, err := snapshot.Open(ctx, g.reader, source.Root)
+	if err != nil {
+		return placedGraft{}, err
+	}
+	state := &State{}
+	_ = proto.Unmarshal(manifest.State, state) // inheritMarks refuses one that cannot be read
+	theirs, err := containersOf(state, Options{Spec: source.Spec})
+	if err != nil {
+		return placedGraft{}, err
+	}
+	if graft.Container != "" && len(g.containers)+len(theirs) == 0 {
+		return placedGraft{}, api.Errorf(api.Invalid, "neither side of the graft at %s has containers", graft.Path)
+	}
+	at, atErr := g.containers.graftedPath(graft.Container, graft.Path)
+	from, fromErr := theirs.graftedPath(graft.Container, cmp.Or(graft.SourcePath, graft.Path))
+	return placedGraft{graft, manifest.Files, at, from}, cmp.Or(atErr, fromErr)
+}
+
+func (g *grafter) addAll(ctx context.Context, grafts []*api.Graft, sources []Source) (err error) {
+	placed := make([]placedGraft, len(sources))
 	for i, source := range sources {
-		if trees[i], err = snapshot.OpenFiles(ctx, g.reader, source); err != nil {
+		if placed[i], err = g.place(ctx, grafts[i], source); err != nil {
 			return err
 		}
 	}
-	if i := slices.IndexFunc(grafts, staysInPlace); i >= 0 {
-		g.rollout, g.files = trees[i], g.files.Reserving(trees[i].MaxIno())
+	if i := slices.IndexFunc(placed, placedGraft.staysInPlace); i >= 0 {
+		g.rollout, g.files = placed[i].tree, g.files.Reserving(placed[i].tree.MaxIno())
 	}
-	for i := 0; i < len(grafts) && err == nil; i++ {
-		err = g.add(ctx, grafts[i], trees[i])
+	for i := 0; i < len(placed) && err == nil; i++ {
+		err = g.add(ctx, placed[i])
 	}
 	return err
 }
 
-func (g *grafter) add(ctx context.Context, graft *api.Graft, from snapshot.Tree) error {
-	before := g.files
-	entry, err := snapshot.Find(ctx, g.reader, from, cmp.Or(graft.SourcePath, graft.Path))
+func (g *grafter) add(ctx context.Context, graft placedGraft) error {
+	before, from := g.files, graft.tree
+	entry, err := snapshot.Find(ctx, g.reader, from, graft.from)
 	switch {
 	case err != nil:
 	case entry == nil && graft.SourcePath != "":
 		err = api.Errorf(api.NotFound, "%s has no %s", graft.GetSnapshot()+graft.GetImage(), graft.SourcePath)
-	case !staysInPlace(graft):
+	case !graft.staysInPlace():
 		from = snapshot.Tree{} // its numbers say nothing of this path's
-		g.files, err = snapshot.Graft(ctx, g.reader, g.sink, before, graft.Path, entry)
+		g.files, err = snapshot.Graft(ctx, g.reader, g.sink, before, graft.at, entry)
 	case from.Hash() == g.rollout.Hash():
-		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.Path, entry, g.shared)
+		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.at, entry, g.shared)
 	default:
-		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.Path, entry, before.MaxIno())
+		g.files, err = snapshot.Replace(ctx, g.reader, g.sink, before, graft.at, entry, before.MaxIno())
 	}
 	if err != nil {
 		return err
 	}
-	return g.checkInUse(ctx, graft.Path, before, from)
+	return g.checkInUse(ctx, graft.at, before, from)
 }
 
 // checkInUse refuses a graft after which a process would have lost a file, hold another in its place, or run on a mix of two files' pages.

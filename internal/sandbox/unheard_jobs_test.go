@@ -41,7 +41,7 @@ var unheardJobTests = map[string]func(*testing.T, *yard){
 		grader := func(onto, rollout snapshot.Root) box {
 			sink := y.env.Scratch.NewWriter()
 			defer sink.Close()
-			manifest, err := Graft(t.Context(), level.Top, y.env.Chunks, sink, onto, []*api.Graft{{Path: "/repo"}}, []snapshot.Root{rollout})
+			manifest, err := Graft(t.Context(), level.Top, y.env.Chunks, sink, []*api.Graft{{Path: "/repo"}}, []Source{{Root: onto}, {Root: rollout}})
 			check(t, err)
 			root, err := snapshot.Write(t.Context(), sink, manifest)
 			check(t, err)

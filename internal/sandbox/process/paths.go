@@ -10,23 +10,31 @@ import (
 // A Use says what processes do with a file, beyond holding it.
 type Use struct{ Mapped, Written bool }
 
-// PathsInUse returns those that the restore of an Image's State must find.
-func PathsInUse(saved []byte) (map[string]Use, error) {
+// PathsInUse returns those that the restore of an Image's State must find. onDisk says where a container's path is.
+func PathsInUse(saved []byte, onDisk func(container int, path string) string) (map[string]Use, error) {
 	var s state.State
 	if err := proto.Unmarshal(saved, &s); err != nil {
 		return nil, corrupt("%v", err)
 	}
+	paths := map[string]Use{}
+	for i, container := range append([]*state.State{&s}, s.Others...) {
+		notePathsInUse(container, func(use Use, names ...[]byte) {
+			for _, name := range names {
+				if len(name) > 0 {
+					path := onDisk(i, string(name))
+					paths[path] = Use{use.Mapped || paths[path].Mapped, use.Written || paths[path].Written}
+				}
+			}
+		})
+	}
+	return paths, nil
+}
+
+func notePathsInUse(s *state.State, note func(Use, ...[]byte)) {
 	mapped := map[uint32]bool{}
 	for _, p := range s.Processes {
 		for _, area := range p.Memory.GetAreas() {
 			mapped[area.File] = true
-		}
-	}
-	paths := map[string]Use{}
-	note := func(use Use, names ...[]byte) {
-		for _, name := range names {
-			other := paths[string(name)]
-			paths[string(name)] = Use{use.Mapped || other.Mapped, use.Written || other.Written}
 		}
 	}
 	for i, file := range s.Files.GetFiles() {
@@ -40,6 +48,4 @@ func PathsInUse(saved []byte) (map[string]Use, error) {
 	for _, pipe := range s.Files.GetPipes() {
 		note(Use{}, pipe.Fifo)
 	}
-	delete(paths, "")
-	return paths, nil
 }

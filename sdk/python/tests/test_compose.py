@@ -231,15 +231,25 @@ async def test_a_failure_names_its_service_and_leaves_nothing(yard, labels, comp
     assert await yard.sandboxes(labels=labels) == []
 
 
-async def test_a_sidecars_files_cannot_leave_by_a_graft_or_a_rollback(yard, labels, task, box):
-    several, plain = await task.snapshot(), await box.snapshot()
-    for call in (
-        plain.fork(mounts={"/all": several}),
-        several.fork(files={"/etc": plain}),
-        box.rollback(several),
-        task.rollback(plain),
+async def test_a_graft_has_a_containers_paths(yard, labels, task, box):
+    clean, plain = await task.snapshot(), await box.snapshot()
+    await task.write("/app/answer", "main's")
+    await task.exec("mkdir /app; echo -n secret >/app/answer; echo -n served >/pub/page", container="vault")
+    several = await task.snapshot()
+    for onto in clean, plain:
+        assert (await onto.grade("cat /app/answer", files={"/app": several})).stdout == "main's"
+    assert (await clean.grade("curl -s vault:8000/page", files={"/seen/page": several})).stdout == "served"
+    assert (await clean.grade("cat /app/answer", files={"/app": several}, container="vault")).stdout == "secret"
+    assert (
+        await several.grade("ls /app /tools/bin/sh", files={"/app": plain}, mounts={"/tools": plain})
+    ).stdout == "/tools/bin/sh\n"
+    for call, says in (
+        (plain.fork(mounts={"/all": several}), "a volume is at"),
+        (several.fork(files={"/usr/bin": (plain, "/etc")}, container="vault"), "a process is using"),
+        (box.rollback(several), "other containers"),
+        (task.rollback(plain), "other containers"),
     ):
-        with pytest.raises(Invalid, match="containers"):
+        with pytest.raises(Invalid, match=says):
             await call
     await several.publish(labels["test"])
     assert (

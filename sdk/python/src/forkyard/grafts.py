@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping
 from typing import Any, Protocol
 
-from ._wire import Message
+from ._wire import Message, present
 from .errors import Invalid, NotFound
 from .types import Image
 
@@ -21,7 +21,7 @@ Source = _HasId | str | Image
 Grafts = Mapping[str, Source | tuple[Source, str]]
 
 
-def encode_grafts(files: Grafts | None, mounts: Grafts | None) -> list[Message] | None:
+def encode_grafts(files: Grafts | None, mounts: Grafts | None, container: str | None = None) -> list[Message] | None:
     grafts: list[Message] = []
     for given, usual_path in (files, ""), (mounts, "/"):
         for path, value in (given or {}).items():
@@ -30,7 +30,7 @@ def encode_grafts(files: Grafts | None, mounts: Grafts | None) -> list[Message] 
             if not isinstance(name, str):
                 raise Invalid(f"{path} must come from a snapshot or an image, not from {type(source).__name__}")
             kind = "image" if isinstance(source, Image) else "snapshot"
-            grafts.append({"path": path, kind: name, "sourcePath": source_path})
+            grafts.append({"path": path, kind: name, "sourcePath": source_path} | present(container=container))
     return grafts or None
 
 

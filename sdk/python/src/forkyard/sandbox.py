@@ -595,6 +595,7 @@ class AsyncSnapshot(Uncopied):
         key: str | None = None,
         files: Grafts | None = None,
         mounts: Grafts | None = None,
+        container: str | None = None,
         labels: Strings | None = None,
         ttl: float | None = None,
         cpus: int | None = None,
@@ -621,6 +622,7 @@ class AsyncSnapshot(Uncopied):
         again. /dev/urandom, and programs that start later, differ.
 
         They inherit whatever is not given; `AsyncClient.create` describes the arguments.
+        `container` says whose paths `files` and `mounts` mean, where a snapshot has several.
         With `or_files_only`, they start with the files alone if the processes cannot be restored.
         """
         spec = present(
@@ -632,7 +634,7 @@ class AsyncSnapshot(Uncopied):
             saveEvery=duration(save_every),
         )
         source = present(
-            snapshot=self.id, count=n, orFilesOnly=or_files_only or None, grafts=encode_grafts(files, mounts)
+            snapshot=self.id, count=n, orFilesOnly=or_files_only or None, grafts=encode_grafts(files, mounts, container)
         ) | present(digests=digests_of(files, mounts, self))
         return await self._client._fork(source, spec, labels, ttl, host, queue, key)
 
@@ -664,7 +666,7 @@ class AsyncSnapshot(Uncopied):
         A source in `files` or `mounts` may also be a sandbox. It is snapshotted once, and that is deleted at the end.
         The other arguments are those of `fork` and `AsyncSandbox.exec`.
         """
-        forking = {"labels": labels, "network": network, "services": services, "queue": queue}
+        forking = {"labels": labels, "network": network, "services": services, "queue": queue, "container": container}
         setting: Message = {"timeout": timeout, "keep": keep, "env": env, "cwd": cwd, "user": user}
         _command(command, timeout, keep=keep)  # so that bad arguments are refused before anything is made
         if not encode_bound(max_lost):

@@ -26,12 +26,14 @@ class Bounds:
     async def grade(self, box):
         if self.play.snapshots:
             task, _ = self.random.choice(self.play.snapshots)
-            result = await task.grade("cat /f", files={"/f": box.handle}, max_lost=AMPLE, queue=60)
+            result = await task.grade(
+                "cat /f", container=self.play.container, files={"/f": box.handle}, max_lost=AMPLE, queue=60
+            )
             assert (None if result.exit_code else result.stdout) == box.text
             box.saved = box.text
 
     async def start_or_end(self, box):
-        running = await box.handle.commands()
+        running = [info for info in await box.handle.commands() if info.container != "side"]  # which serves
         for info in running:
             await self.end(box.handle.command(info.command))
         if not running:
