@@ -244,7 +244,7 @@ func (g guest) ListCommands(ctx context.Context, target *api.Target) (res *api.L
 		res.Ended = in.Commands().ListEnded()
 		if in.Sandbox != nil {
 			res.StartedFrom = in.Sandbox.Commands().Numbers.StartedFrom()
-			res.Containers = in.Sandbox.Commands().Containers()
+			res.Containers = in.Sandbox.Commands().Containers.Statuses()
 		}
 		return err
 	})

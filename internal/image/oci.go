@@ -330,6 +330,9 @@ func Env(base *api.Spec) map[string]string {
 	return env
 }
 
+// UsualHealthTime is Docker's default for a health check's interval, and for its timeout.
+const UsualHealthTime = 30 * time.Second
+
 // SetHealthCheck records a HEALTHCHECK, with Docker's defaults. HEALTHCHECK NONE removes one.
 func SetHealthCheck(startup *api.Startup, check v1.HealthConfig) {
 	startup.HealthCheck = nil
@@ -339,9 +342,8 @@ func SetHealthCheck(startup *api.Startup, check v1.HealthConfig) {
 	case len(check.Test) > 1 && check.Test[0] == "CMD-SHELL":
 		startup.HealthCheck = InShell(startup, check.Test[1])
 	}
-	const usual = 30 * time.Second
-	timeout := cmp.Or(check.Timeout, usual)
-	patience := check.StartPeriod + time.Duration(cmp.Or(check.Retries, 3))*cmp.Or(check.Interval, usual)
+	timeout := cmp.Or(check.Timeout, UsualHealthTime)
+	patience := check.StartPeriod + time.Duration(cmp.Or(check.Retries, 3))*cmp.Or(check.Interval, UsualHealthTime)
 	startup.HealthTimeoutMs = uint32(timeout.Milliseconds())
 	startup.HealthPatienceMs = uint32(patience.Milliseconds())
 }

@@ -61,7 +61,8 @@ func findDirectory(ctx context.Context, r snapshot.Reader, tree snapshot.Tree, n
 		case entry.Mode&unix.S_IFMT != unix.S_IFLNK || links == maxLinks:
 			return nil, nil
 		default:
-			if links++; path.IsAbs(entry.Link) {
+			links++
+			if path.IsAbs(entry.Link) {
 				done = "/"
 			}
 			rest = append(strings.Split(entry.Link, "/"), rest...)

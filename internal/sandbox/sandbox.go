@@ -230,7 +230,7 @@ func (s *Sandbox) Usage() *api.Usage {
 	r, d := s.run, s.Disks.main
 	usage := &api.Usage{Parked: r == nil, CpuUs: s.Resources.cpuMicros, Warnings: s.warnings}
 	s.mu.Unlock()
-	usage.Held, usage.Containers = s.stalls.Reason(), s.commands.Containers()
+	usage.Held, usage.Containers = s.stalls.Reason(), s.commands.Containers.Statuses()
 	usage.OomKills, usage.RefusedForks = s.commands.LimitsMet()
 	usage.Warnings = slices.Concat(usage.Warnings, s.services.Troubles())
 	if d != nil {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/image"
 )
 
 // convert returns the services of a project that checkSupported has passed, each after those that it depends on.
@@ -138,7 +139,7 @@ func healthCheckOf(given *types.HealthCheckConfig) *api.ComposeService_HealthChe
 	if given.Disable {
 		return &api.ComposeService_HealthCheck{Test: []string{"NONE"}}
 	}
-	const usual, usualRetries, longest = 30 * time.Second, 3, 24 * time.Hour
+	const usualRetries, longest = 3, math.MaxInt64 >> 16 // 39 hours, so that no sum overflows
 	or := func(d *types.Duration, unset time.Duration) time.Duration {
 		if d == nil || *d <= 0 {
 			return unset
@@ -149,8 +150,8 @@ func healthCheckOf(given *types.HealthCheckConfig) *api.ComposeService_HealthChe
 	if given.Retries != nil && *given.Retries > 0 {
 		retries = time.Duration(min(*given.Retries, 10000))
 	}
-	timeout := or(given.Timeout, usual)
-	patience := or(given.StartPeriod, 0) + retries*(or(given.Interval, usual)+timeout)
+	timeout := or(given.Timeout, image.UsualHealthTime)
+	patience := or(given.StartPeriod, 0) + retries*(or(given.Interval, image.UsualHealthTime)+timeout)
 	return &api.ComposeService_HealthCheck{Test: given.Test, Timeout: durationpb.New(timeout), Patience: durationpb.New(min(patience, longest))}
 }
 

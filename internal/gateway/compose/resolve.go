@@ -37,7 +37,8 @@ func (s *Service) Resolve(ctx context.Context, project *api.ComposeProject) (*ap
 	for i, c := range spec.Containers {
 		all.Go(func() {
 			from, err := s.image(ctx, c.Image)
-			if errs[i] = ofService(c.Name, err); err == nil {
+			errs[i] = ofService(c.Name, err)
+			if err == nil {
 				layOver(project.Services[i], from)
 			}
 		})
@@ -85,7 +86,8 @@ func layOver(service *api.ComposeService, from *api.Image) {
 	c.Image, c.Env, c.User, c.Workdir = from.Name, env, cmp.Or(c.User, from.Spec.GetUser()), cmp.Or(c.Workdir, from.Spec.GetWorkdir())
 
 	startup := cmp.Or(proto.CloneOf(from.Spec.GetStartup()), &api.Startup{})
-	if c.Startup = startup; service.Entrypoint != nil {
+	c.Startup = startup
+	if service.Entrypoint != nil {
 		startup.Entrypoint, startup.Cmd = service.Entrypoint.Words, nil
 	}
 	if service.Command != nil {

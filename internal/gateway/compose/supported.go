@@ -101,7 +101,8 @@ func checkSupported(model map[string]any) error {
 	var found []string
 	note := func(paths []string, where string) {
 		for i, path := range paths {
-			if paths[i] = "`" + path[1:] + "`"; path == ".volumes" {
+			paths[i] = "`" + path[1:] + "`"
+			if path == ".volumes" {
 				paths[i] += " other than named ones"
 			}
 		}
@@ -112,7 +113,8 @@ func checkSupported(model map[string]any) error {
 	for _, name := range slices.Sorted(maps.Keys(services)) {
 		note(serviceRule(services[name]), "the service "+name)
 	}
-	if note(topRule(model), "the compose file"); len(found) > 0 {
+	note(topRule(model), "the compose file")
+	if len(found) > 0 {
 		return unsupported("%.2000s", strings.Join(found, "; "))
 	}
 	return nil

@@ -16,12 +16,8 @@ import (
 	"github.com/forkyard/forkyard/client"
 )
 
-const (
-	// A health check is tried far more often than its file says, so that nobody waits longer than the service takes.
-	firstPause, longestPause = 20 * time.Millisecond, time.Second
-	// keptOutput is how much of a health check's goes into an error.
-	keptOutput = 500
-)
+// keptOutput is how much of a health check's goes into an error.
+const keptOutput = 500
 
 // A starting is one call of Up.
 type starting struct {
@@ -170,7 +166,7 @@ func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplet
 		case given >= patience:
 			return invalid("its health check has not passed in %v%s%s", patience, showing("The check says", said), showing("Its output ends with", status.Output))
 		}
-		pause := min(firstPause+given/20, longestPause)
+		pause := pauseAfter(given)
 		if err := sleep(ctx, pause); err != nil {
 			return err
 		}
@@ -181,7 +177,7 @@ func (u *starting) awaitHealth(ctx context.Context, c *api.Container, mayComplet
 
 // awaitCompletion has no limit, as Docker has none.
 func (u *starting) awaitCompletion(ctx context.Context, c *api.Container) error {
-	for {
+	for began := time.Now(); ; {
 		status, err := u.status(ctx, c)
 		switch {
 		case err != nil:
@@ -189,7 +185,7 @@ func (u *starting) awaitCompletion(ctx context.Context, c *api.Container) error 
 		case status.State == api.ContainerStatus_EXITED && status.ExitCode == 0:
 			return nil
 		case status.State == api.ContainerStatus_RESTARTING:
-			if err := sleep(ctx, longestPause/10); err != nil {
+			if err := sleep(ctx, pauseAfter(time.Since(began))); err != nil {
 				return err
 			}
 			continue
@@ -201,6 +197,11 @@ func (u *starting) awaitCompletion(ctx context.Context, c *api.Container) error 
 			return err
 		}
 	}
+}
+
+// pauseAfter has a check tried far more often than its file says, so that nobody waits much longer than the service takes.
+func pauseAfter(waited time.Duration) time.Duration {
+	return min(20*time.Millisecond+waited/20, time.Second)
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -5,7 +5,7 @@
 //   - Each byte of a command's output is in the kernel's pipe or in the table, and a capture sees both at one instant.
 //   - No pipe is read, written or closed under Table.mu: a program that waits in splice holds the pipe's lock, and those calls wait for it.
 //
-// Lock order: Sandbox.Inside, Table.followingUp, Table.mu, lateWork.mu.
+// Lock order: Sandbox.Inside, Containers.followingUp, Table.mu, lateWork.mu.
 package command
 
 import (

@@ -23,7 +23,7 @@ func latestMain(commands []*command) *command {
 // Any gateway may ask for this at any time after the main command has ended. A gateway asks before each new start too, and all those
 // calls share one key. So none of them can still be at work, or begin, once the next main command has started.
 func (t *Table) endContainer(ctx context.Context, req *api.SignalRequest) error {
-	in, err := t.placeOf(req.Target)
+	in, err := t.Containers.placeOf(req.Target)
 	if err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (t *Table) endContainer(ctx context.Context, req *api.SignalRequest) error 
 			if latest != nil && latest.Info.Command != req.Command { // the key has been forgotten since
 				return nil
 			}
-			return t.stopContainer(r, in)
+			return t.Containers.stop(r, in)
 		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,17 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// This file is for a sandbox that has containers (api.Spec.Containers). container.go is for one that Docker's clients take for a container.
+// Containers is the part of a table that knows where a command is to run, and what becomes of a container whose main command ends.
+// It is for api.Spec.Containers; container.go is for a sandbox that Docker's clients take for a container.
+type Containers struct {
+	table *Table
+	// followingUp is held, from Inside, while a container is stopped or started again.
+	followingUp sync.Mutex
+
+	// These are under the table's mu. restarting names the container whose main command is being started again.
+	ended      []*EndedContainer
+	restarting string
+}
 
 // session returns the number by which the whole sandbox knows the command's session.
 func (c *CommandState) session() uint32 { return process.Session(int(c.Container), c.Info.Pid) }
@@ -35,12 +46,14 @@ type place struct {
 	user, workdir  string
 }
 
-func (t *Table) placeOf(target *api.Target) (place, error) {
+func (cs *Containers) placeOf(target *api.Target) (place, error) {
+	t := cs.table
 	index, err := t.Spec.ContainerIndex(target.GetContainer())
-	return t.placeAt(index), err
+	return cs.placeAt(index), err
 }
 
-func (t *Table) placeAt(index int) place {
+func (cs *Containers) placeAt(index int) place {
+	t := cs.table
 	in := place{index: uint32(index), hostname: jail.Hostname}
 	in.env, in.user, in.workdir = t.Spec.Defaults(index)
 	if containers := t.Spec.GetContainers(); len(containers) > 0 {
@@ -61,9 +74,9 @@ func (c *command) isMainOfContainer() bool {
 	return c.Info.Tag == api.MainTag && c.Info.Container != ""
 }
 
-func (t *Table) endedLocked(name string) *EndedContainer {
-	if i := slices.IndexFunc(t.ended, func(e *EndedContainer) bool { return e.Status.GetName() == name }); i >= 0 {
-		return t.ended[i]
+func (cs *Containers) endedLocked(name string) *EndedContainer {
+	if i := slices.IndexFunc(cs.ended, func(e *EndedContainer) bool { return e.Status.GetName() == name }); i >= 0 {
+		return cs.ended[i]
 	}
 	return nil
 }
@@ -74,29 +87,31 @@ func (e *EndedContainer) isDown() bool {
 }
 
 // checkRunning refuses a command in a container that has ended.
-func (t *Table) checkRunning(in place) error {
+func (cs *Containers) checkRunning(in place) error {
+	t := cs.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if ended := t.endedLocked(in.name); ended.isDown() && !t.Spec.IsDefaultContainer(int(in.index)) {
+	if ended := cs.endedLocked(in.name); ended.isDown() && !t.Spec.IsDefaultContainer(int(in.index)) {
 		return api.Errorf(api.Invalid, "the container %s is not running: it has exited with %d", in.name, ended.Status.ExitCode)
 	}
 	return nil
 }
 
-// Containers says how each container's main command is doing. It does not wake a parked sandbox.
-func (t *Table) Containers() (all []*api.ContainerStatus) {
+// Statuses says how each container's main command is doing. It does not wake a parked sandbox.
+func (cs *Containers) Statuses() (all []*api.ContainerStatus) {
+	t := cs.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, container := range t.Spec.GetContainers() {
 		status := &api.ContainerStatus{Name: container.Name, State: api.ContainerStatus_RUNNING}
 		main := slices.IndexFunc(t.list, func(c *command) bool { return c.isMainOfContainer() && c.Info.Container == container.Name })
-		ended := t.endedLocked(container.Name)
+		ended := cs.endedLocked(container.Name)
 		switch status.Restarts = ended.GetStatus().GetRestarts(); {
 		case ended.isDown():
 			status = proto.CloneOf(ended.Status)
 		case main >= 0:
 			status.Command, status.Output = t.list[main].Info.Command, t.list[main].lastOutput()
-		case ended != nil && t.restarting == container.Name:
+		case ended != nil && cs.restarting == container.Name:
 			status.State = api.ContainerStatus_RESTARTING
 		case len(container.Main()) > 0:
 			status.State = api.ContainerStatus_WAITING
@@ -111,38 +126,39 @@ func (c *command) lastOutput() string {
 }
 
 // noteDownLocked returns the record of a container that is no longer running.
-func (t *Table) noteDownLocked(name string, code int32) *EndedContainer {
-	ended := t.endedLocked(name)
+func (cs *Containers) noteDownLocked(name string, code int32) *EndedContainer {
+	ended := cs.endedLocked(name)
 	if ended == nil {
 		ended = &EndedContainer{}
-		t.ended = append(t.ended, ended)
+		cs.ended = append(cs.ended, ended)
 	}
 	ended.Status = &api.ContainerStatus{Name: name, State: api.ContainerStatus_EXITED, ExitCode: code, Restarts: ended.Status.GetRestarts()}
 	return ended
 }
 
-// noteMainEndedLocked is for any command that has just got its result.
-func (t *Table) noteMainEndedLocked(c *command) {
-	if !c.isMainOfContainer() || t.endedLocked(c.Info.Container).isDown() {
+// noteEndLocked is for any command that has just got its result.
+func (cs *Containers) noteEndLocked(c *command) {
+	t := cs.table
+	if !c.isMainOfContainer() || cs.endedLocked(c.Info.Container).isDown() {
 		return
 	}
-	ended := t.noteDownLocked(c.Info.Container, c.Exit.Code)
+	ended := cs.noteDownLocked(c.Info.Container, c.Exit.Code)
 	ended.Status.Command, ended.Status.Output, ended.Ending = c.Info.Command, c.lastOutput(), !t.Spec.IsDefaultContainer(int(c.Container))
 	rule := t.Spec.Containers[c.Container].Restart
 	if rule != nil && (rule.Always || c.Exit.Code != 0) && (rule.Most == 0 || ended.Status.Restarts < rule.Most) {
-		const firstWait, longestWait, goodRun = 100 * time.Millisecond, time.Minute, 10 * time.Second
-		if c.EndedNs-c.StartedNs >= int64(goodRun) {
+		if time.Duration(c.EndedNs-c.StartedNs) >= 10*time.Second { // these times are Docker's: see api.Restart
 			ended.WaitNs = 0
 		}
-		ended.WaitNs = min(max(2*ended.WaitNs, int64(firstWait)), int64(longestWait))
+		ended.WaitNs = min(max(2*ended.WaitNs, int64(100*time.Millisecond)), int64(time.Minute))
 		ended.Status.State, ended.RestartAtNs = api.ContainerStatus_RESTARTING, t.now()+ended.WaitNs
 	}
-	t.followUpLocked(ended)
+	cs.followUpLocked(ended)
 }
 
 // followUpLocked has what a main command has left killed, and the command started again, if either is still to be done.
 // Connect calls it again, and whichever call comes second does nothing.
-func (t *Table) followUpLocked(ended *EndedContainer) {
+func (cs *Containers) followUpLocked(ended *EndedContainer) {
+	t := cs.table
 	wait := time.Duration(0)
 	if !ended.Ending {
 		if ended.Status.GetState() != api.ContainerStatus_RESTARTING {
@@ -157,7 +173,7 @@ func (t *Table) followUpLocked(ended *EndedContainer) {
 			return
 		}
 		err := t.Sandbox.Call(context.Background(), func(ctx context.Context) error {
-			return t.Sandbox.Inside(ctx, func(r *Run) error { return t.followUp(r, ended) })
+			return t.Sandbox.Inside(ctx, func(r *Run) error { return cs.followUp(r, ended) })
 		})
 		if err != nil {
 			time.Sleep(time.Second) // as while it is stuck, or has no room
@@ -165,61 +181,64 @@ func (t *Table) followUpLocked(ended *EndedContainer) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.disconnects == jail || t.run == nil {
-			t.followUpLocked(ended)
+			cs.followUpLocked(ended)
 		}
 	})
 }
 
 // followUp takes the next step, if that is due and no other call is taking one.
-func (t *Table) followUp(r *Run, ended *EndedContainer) error {
-	t.followingUp.Lock()
-	defer t.followingUp.Unlock()
+func (cs *Containers) followUp(r *Run, ended *EndedContainer) error {
+	t := cs.table
+	cs.followingUp.Lock()
+	defer cs.followingUp.Unlock()
 	t.mu.Lock()
 	was, isEnding := ended.Status, ended.Ending
 	isDue := !isEnding && was.State == api.ContainerStatus_RESTARTING && t.now() >= ended.RestartAtNs
 	if isDue {
 		ended.Status = &api.ContainerStatus{Name: was.Name, State: api.ContainerStatus_RUNNING, Restarts: was.Restarts + 1}
-		t.restarting = was.Name
+		cs.restarting = was.Name
 	}
 	t.mu.Unlock()
 	index, err := t.Spec.ContainerIndex(was.Name)
 	switch {
 	case err != nil:
 	case isEnding:
-		err = t.killContainer(r, uint32(index))
+		err = cs.kill(r, uint32(index))
 	case isDue:
 		id := rand.Text()
 		err = t.spawn(r, id, t.Spec.Containers[index].MainRequest(id))
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch t.restarting = ""; {
+	switch cs.restarting = ""; {
 	case isEnding:
 		ended.Ending = err != nil
 	case isDue && api.KindOf(err) == api.Invalid:
 		const cannotRun = 127 // as Docker has it
-		t.noteDownLocked(was.Name, cannotRun).Status.Output = api.FailureOf(err).Message
+		cs.noteDownLocked(was.Name, cannotRun).Status.Output = api.FailureOf(err).Message
 	case isDue && err != nil:
 		ended.Status = was
 	}
 	return err
 }
 
-// stopContainer kills every process of one, which is not started again.
-func (t *Table) stopContainer(r *Run, in place) error {
-	t.followingUp.Lock()
-	defer t.followingUp.Unlock()
+// stop kills every process of one, which is not started again.
+func (cs *Containers) stop(r *Run, in place) error {
+	t := cs.table
+	cs.followingUp.Lock()
+	defer cs.followingUp.Unlock()
 	t.mu.Lock()
-	if ended := t.endedLocked(in.name); in.name != "" && ended.GetStatus().GetState() != api.ContainerStatus_EXITED {
-		t.noteDownLocked(in.name, killedCode)
+	if ended := cs.endedLocked(in.name); in.name != "" && ended.GetStatus().GetState() != api.ContainerStatus_EXITED {
+		cs.noteDownLocked(in.name, killedCode)
 	}
 	t.mu.Unlock()
-	return t.killContainer(r, in.index)
+	return cs.kill(r, in.index)
 }
 
-// killContainer kills every process of one, and waits for them to go. Init sends the signal, so neither the sandbox's files nor its
+// kill kills every process of one, and waits for them to go. Init sends the signal, so neither the sandbox's files nor its
 // dropped capabilities matter.
-func (t *Table) killContainer(r *Run, index uint32) error {
+func (cs *Containers) kill(r *Run, index uint32) error {
+	t := cs.table
 	defer r.Jail.KeepThawed()() // a frozen process does not die
 	if err := r.jailOf(index).Signal(t.Life, -1, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
 		return err
@@ -237,10 +256,10 @@ func (t *Table) killContainer(r *Run, index uint32) error {
 	return nil
 }
 
-// failedContainersLocked returns a hint that names the containers whose main commands have failed, or "".
-func (t *Table) failedContainersLocked() string {
+// hintLocked returns a hint that names the containers whose main commands have failed, or "".
+func (cs *Containers) hintLocked() string {
 	var failed []string
-	for _, ended := range t.ended {
+	for _, ended := range cs.ended {
 		if status := ended.Status; ended.isDown() && status.GetExitCode() != 0 {
 			failed = append(failed, fmt.Sprintf("The container %s has exited with %d.", status.Name, status.ExitCode))
 		}

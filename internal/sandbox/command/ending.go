@@ -357,7 +357,7 @@ func (t *Table) endLocked(c *command) {
 		t.logEndLocked(c)
 		c.Entry = nil
 	}
-	t.noteMainEndedLocked(c)
+	t.Containers.noteEndLocked(c)
 	c.Info = &api.CommandInfo{Command: c.Info.Command, Pid: c.Info.Pid, Pty: c.Info.Pty, Tag: c.dockerTag(), Container: c.Info.Container}
 	t.closeInputLocked(c)
 	for i := range c.outputs {

@@ -108,7 +108,7 @@ func (t *Table) describe(ctx context.Context, leaves bool) (saved *CommandTable,
 		SavedAtUnixNs: time.Now().UnixNano(), Unreported: t.unreportedLocked(), Calls: t.Numbers.last.Load(),
 	}
 	saved.OomKills, saved.RefusedForks = t.limitsMetLocked()
-	for _, ended := range t.ended {
+	for _, ended := range t.Containers.ended {
 		saved.EndedContainers = append(saved.EndedContainers, proto.CloneOf(ended))
 	}
 	var unfollowed []savedPart
@@ -223,8 +223,8 @@ func (t *Table) Connect(r *Run, streams map[uint64]*os.File) (err error) {
 		}
 		t.serveLocked(c)
 	}
-	for _, ended := range t.ended {
-		t.followUpLocked(ended)
+	for _, ended := range t.Containers.ended {
+		t.Containers.followUpLocked(ended)
 	}
 	t.applyWeightLocked()
 	t.tidyLocked()

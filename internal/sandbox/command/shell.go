@@ -196,7 +196,7 @@ func (t *Table) awaitShell(ctx context.Context, id string, req *api.ExecRequest)
 	if req.Shell == "" {
 		return func() {}, nil
 	}
-	in, err := t.placeOf(req.Target)
+	in, err := t.Containers.placeOf(req.Target)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 	if err := t.earlierFailure(id, req); err != nil {
 		return err
 	}
-	in, err := t.placeOf(req.Target)
+	in, err := t.Containers.placeOf(req.Target)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 			t.NoteFailure(startKey(id, req), 0)
 		}
 	}()
-	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep), t.checkRunning(in)); err != nil {
+	if err := cmp.Or(t.checkRoom(), checkKeep(req.Keep), t.Containers.checkRunning(in)); err != nil {
 		return err
 	}
 	t.Sandbox.ReviewStandstill()

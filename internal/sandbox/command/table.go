@@ -33,9 +33,10 @@ const (
 // daemon's end of their pipes, and outlasts any one jail.
 type Table struct {
 	Config
-	Numbers Numbers
-	host    *Host
-	late    lateWork
+	Numbers    Numbers
+	Containers Containers
+	host       *Host
+	late       lateWork
 	// resent is the last time that a request to a service was sent again.
 	resent atomic.Pointer[resend]
 	// waitingBodies is its part of the Host's.
@@ -43,8 +44,6 @@ type Table struct {
 	// turns and loosening are for inTurn.
 	turns     chan struct{}
 	loosening atomic.Bool
-	// followingUp is held, from Inside, while a container is stopped or started again.
-	followingUp sync.Mutex
 
 	mu      sync.Mutex
 	changed chan struct{} // closed at the next change, if anybody waits
@@ -57,9 +56,7 @@ type Table struct {
 	lastStream uint64
 	log        commandLog
 	marks      []*Mark // none of them ever changes
-	ended      []*EndedContainer
-	restarting string // the container whose main command is being started again
-	run        *Run   // nil when parked
+	run        *Run    // nil when parked
 	forks      forkCounts
 	debt       debt
 	// earlier has the sandbox's losses that Stalls does not count, and reported those of all its losses that callers have been told.
@@ -174,7 +171,7 @@ func (h *Host) NewTable(cfg Config, saved *CommandTable, child bool) *Table {
 	t := &Table{Config: cfg, host: h, pipesStopped: true, lastStream: saved.GetLastStream(), marks: saved.GetMarks(), claimed: map[uint64]bool{}}
 	t.debt.owed = time.Duration(saved.GetOwedNs())
 	t.earlier = saved.GetUnreported().losses()
-	t.ended = saved.GetEndedContainers()
+	t.Containers.table, t.Containers.ended = t, saved.GetEndedContainers()
 	t.Numbers.restore(saved, t.ID)
 	t.turns = make(chan struct{}, pipeTurns)
 	t.log = commandLog{encoded: saved.GetLog(), dropped: saved.GetLogDropped()}
