@@ -226,3 +226,16 @@ func TestEvictDropsWhatItIsTold(t *testing.T) {
 		}
 	}
 }
+
+func TestAPackIsLoadedWholeThoughAChunkOfItHasCome(t *testing.T) {
+	store, refs := fill(t, 40, pack.NewUploader)
+	c := must(New(Config{Dir: t.TempDir(), Store: store}))
+	readAll(t, c, refs[20:21])
+	for range 2 {
+		must(0, c.LoadWhole(t.Context(), []pack.ID{refs[0].Pack}))
+		readAll(t, c, refs)
+	}
+	if reads := c.Stats().StoreReads; reads != 2 {
+		t.Errorf("%d reads", reads)
+	}
+}

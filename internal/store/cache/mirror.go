@@ -114,6 +114,12 @@ func (m *mirror) missing(refs []pack.Ref) []pack.Ref {
 	})
 }
 
+// hasMostOf judges a pack's first pack.Size by the blocks of its copy. It cannot know how much follows the last of those.
+func (m *mirror) hasMostOf(id pack.ID) bool {
+	var st unix.Stat_t
+	return unix.Stat(m.path(id), &st) == nil && st.Size > 0 && st.Blocks*512 >= min(st.Size, pack.Size)*3/4
+}
+
 func (m *mirror) touch(id pack.ID) {
 	now := time.Now()
 	m.mu.Lock()

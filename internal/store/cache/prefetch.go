@@ -33,14 +33,15 @@ func (c *Cache) Load(ctx context.Context, refs []pack.Ref) error {
 	return waitAll(ctx, flights)
 }
 
-// PrefetchWhole starts to fetch packs in one request each, but for those of which some part is at hand or on its way.
+// PrefetchWhole starts to fetch packs in one request each, but for those that are mostly at hand, or on their way.
+// A few chunks of one may well have come already, for a relative that was started alone.
 func (c *Cache) PrefetchWhole(ids []pack.ID) {
 	for _, id := range ids {
-		if c.mirror.dir == "" || c.Mirrored(id) {
+		if c.mirror.dir == "" || c.mirror.hasMostOf(id) {
 			continue
 		}
 		c.flights.mu.Lock()
-		if len(c.flights.byPack[id]) == 0 {
+		if !slices.ContainsFunc(c.flights.byPack[id], func(f *flight) bool { return f.from == 0 && f.to >= pack.Size }) {
 			c.startLocked(span{id, 0, pack.Size}, nil).unsought.Store(true)
 		}
 		c.flights.mu.Unlock()
