@@ -74,3 +74,7 @@ One machine of hosts and one of storage were cut off for 55 s in the hold. By th
 
 No answer was wrong, but 20,132 rollouts failed. Some were on the machine that was cut off. With no injected fault, at least three other hosts stopped, setups on two machines hung for eight minutes,
 and hosts refused resumes because they could not use the store. We found no cause, and kept no host's log from after the hold.
+
+## A second run
+**The questions.** Do 40 hosts meet the gates now, also with a host and a storage node cut off? And do the interruptions end once each machine has a core that no host is pinned to ([eight hosts](eight-hosts.md))?
+The gate on a cut needs 40 hosts, and a fault in the newest changes should show here before it costs a run on 400.
