@@ -5,6 +5,7 @@ where.py watch NAME DIR PID   sample the machine and DIR's disk, until NAME.log 
 where.py table NAME           print each phase's use of the machine, the tails, and what rollouts waited for
 where.py timeline NAME        print the machine and the busier host's memory, every 10 s
 where.py profile NAME...      print the mean core-seconds of these runs, by process and by function
+where.py tree NAME --role R   print who calls what in one kind of process, in core-seconds, for some --phases
 """
 
 import argparse
@@ -62,6 +63,7 @@ def sample_machine(disk: Path) -> Sample:
     """Counters, in seconds and MiB. Pressure is the time for which some thread waited for the resource."""
     busy, stolen = rig.cpu_seconds(sorted(os.sched_getaffinity(0)))
     sample = {"s": time.monotonic(), "busy_s": busy, "stolen_s": stolen} | host_rig.sample_disk(disk)
+    sample["runnable"] = int(rig.rows(Path("/proc/loadavg"))[0][3].partition("/")[0]) - 1
     sample["sent_mib"] = int(Path("/sys/class/net/lo/statistics/tx_bytes").read_text()) / rig.MIB
     for resource in "cpu", "io", "memory":
         sample[resource] = int(rig.rows(Path("/proc/pressure", resource))[0][-1].removeprefix("total=")) / 1e6
@@ -141,17 +143,21 @@ def listed(table: dict[str, float], most: int, digits: int = 0) -> str:
 
 
 def print_machine(name: str) -> None:
+    """Cores are wanted by the threads that could run. If fewer are busy, the kernel has left some of those waiting."""
+    cores = len(os.sched_getaffinity(0))
     work = defaultdict[str, Counter[str]](Counter)
     for phase, role, _ in read_work(name):
         work[phase][role] += 1
     print(
-        "phase: s | cores busy (peak), stolen | MiB/s read, written, sent | % of time short of cpu, io, memory | core-s"
+        "phase: s | cores busy (peak), wanted, stolen | MiB/s read, written, sent |",
+        "% of time short of cpu, io, memory | core-s",
     )
     for phase, samples in read_phases(name).items():
         rise = host_rig.rise(samples[0], samples[-1])
         rate = {key: value / rise["s"] for key, value in rise.items()}
         print(
             f"{phase}: {rise['s']:.1f} | {rate['busy_s']:.1f} ({host_rig.peak(samples, 'busy_s', 5):.1f})",
+            f"{statistics.mean(min(sample['runnable'], cores) for sample in samples):.1f}",
             f"{rate['stolen_s']:.1f} | {rate['read_mib']:.0f} {rate['written_mib']:.0f} {rate['sent_mib']:.0f} |",
             *(f"{100 * rate[resource]:.0f}" for resource in ("cpu", "io", "memory")),
             "|",
@@ -205,11 +211,44 @@ def print_profile(names: list[str], lines: int) -> None:
     print("by goroutine:", listed(roots, lines))
 
 
+def print_tree(name: str, wanted: str, phases: list[str], least: float) -> None:
+    stacks = [
+        [re.sub(r"[(*)]", "", function) for function in reversed(stack) if not PLUMBING.match(function)]
+        for phase, role, stack in read_work(name)
+        if role == wanted and phase in phases
+    ]
+
+    def show(some: list[list[str]], depth: int, indent: int) -> None:
+        callees = defaultdict[str, list[list[str]]](list)
+        for stack in some:
+            if len(stack) > depth:
+                callees[stack[depth]].append(stack)
+        for function, beneath in sorted(callees.items(), key=lambda item: -len(item[1])):
+            if len(beneath) < least * PERF_HZ:
+                break
+            # Of a chain of calls that pass on nearly all of their time, only the last is shown.
+            last = depth
+            while True:
+                onward = Counter(stack[last + 1] for stack in beneath if len(stack) > last + 1).most_common(1)
+                if not onward or onward[0][1] < 0.93 * len(beneath):
+                    break
+                last, function = last + 1, onward[0][0]
+            first = beneath[0][depth]
+            print(" " * indent + f"{len(beneath) / PERF_HZ:.1f}", first, *([">", function] if last > depth else []))
+            show([stack for stack in beneath if stack[last : last + 1] == [function]], last + 1, indent + 1)
+
+    print(f"{wanted}: {len(stacks) / PERF_HZ:.1f}")
+    show(stacks, 0, 0)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=("watch", "table", "timeline", "profile"))
+    parser.add_argument("action", choices=("watch", "table", "timeline", "profile", "tree"))
     parser.add_argument("names", nargs="+")
     parser.add_argument("--lines", type=int, default=36)
+    parser.add_argument("--role", default="daemon", choices=(*ROLES, "programs", "init"))
+    parser.add_argument("--phases", nargs="+", default=list(PLAY))
+    parser.add_argument("--least", type=float, default=3, help="the fewest core-seconds that a tree shows")
     args = parser.parse_args()
     if args.action == "watch":
         name, disk, driver = args.names
@@ -219,6 +258,8 @@ def main() -> None:
         print_waits(args.names[0])
     elif args.action == "timeline":
         print_timeline(args.names[0])
+    elif args.action == "tree":
+        print_tree(args.names[0], args.role, args.phases, args.least)
     else:
         print_profile(args.names, args.lines)
 
