@@ -349,7 +349,7 @@ func (b *base) fillWindow(ctx context.Context, blob snapshot.Blob, offsets []uin
 	}
 	data, giveBack := borrow(len(missing))
 	defer giveBack()
-	if err := b.pager.readBlob(ctx, blob, missing, data); err != nil {
+	if err := b.pager.readBlob(ctx, blob, missing, func(i int) []byte { return pageOf(data, i) }); err != nil {
 		return err
 	}
 	b.touch(time.Now())
@@ -471,11 +471,11 @@ func (b *base) view(offsets []uint64, use func(i int, page []byte)) {
 // readTimeout bounds one try at the store.
 const readTimeout = 15 * time.Second
 
-// readBlob copies pages of a blob into data, end to end.
-func (p *Pager) readBlob(ctx context.Context, blob snapshot.Blob, offsets []uint64, data []byte) error {
+// readBlob copies pages of a blob, which lie near each other, to their places.
+func (p *Pager) readBlob(ctx context.Context, blob snapshot.Blob, offsets []uint64, place func(i int) []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if _, err := excerpt(blob, offsets).ReadAt(ctx, p.cfg.Chunks, data, 0); err != nil {
+	if err := blob.ReadPages(ctx, p.cfg.Chunks, offsets, place); err != nil {
 		return fmt.Errorf("reading memory at %#x: %w", offsets[0], err)
 	}
 	return nil

@@ -3,6 +3,7 @@ package pager
 import (
 	"bytes"
 	"errors"
+	"slices"
 )
 
 // A delta says how a page differs from the base's. It is its own length, and then runs of changed words: the index
@@ -28,6 +29,11 @@ var errBadDelta = errors.New("a malformed delta")
 
 // ParseDeltas takes the Patched and Deltas of some Contents, and does not trust them.
 func ParseDeltas(patched []Range, data []byte) (deltas []Delta, err error) {
+	var pages uint64
+	for _, r := range patched {
+		pages += r.Size() / pageSize
+	}
+	deltas = slices.Grow(deltas, int(min(pages, uint64(len(data)/deltaHeader))))
 	for _, r := range patched {
 		for addr := r.Start; addr < r.End; addr += pageSize {
 			if len(data) < deltaHeader {

@@ -160,7 +160,7 @@ func TestMostlyDeadBundlesAreRewritten(t *testing.T) {
 func TestAReaderFindsAPageThatHasMoved(t *testing.T) {
 	d := newTestDisk(t)
 	slot := d.add(bundlePages, 1, pageSize)[3]
-	reads, err := d.locate([]slotRead{{slot, make([]byte, pageSize)}})
+	reads, err := d.locate(nil, []slotRead{{slot, make([]byte, pageSize)}})
 	if err != nil || d.anyMoved(reads) {
 		t.Fatal("it has moved by itself, or", err)
 	}

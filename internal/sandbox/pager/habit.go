@@ -60,7 +60,7 @@ func (h *habit) noteWritten(written []selection, regionOf func(addr uint64) Rang
 	sparse := map[Range]int{}
 	var widest Range
 	for _, some := range written {
-		if r := regionOf(some.Start); len(runsOf(some.addrs)) >= faultsForWindow {
+		if r := regionOf(some.Start); countRuns(some.addrs) >= faultsForWindow {
 			if sparse[r]++; sparse[r] > sparse[widest] {
 				widest = r
 			}

@@ -116,22 +116,32 @@ func progress(count uint64, err error) (done uint64, _ error) {
 	return 0, err
 }
 
+// A heldUserfault cannot be closed. Its requests allocate nothing, which counts as a sweep makes thousands.
+type heldUserfault uintptr
+
+func (u userfault) hold(use func(heldUserfault) error) (err error) {
+	if u.conn.Control(func(fd uintptr) { err = use(heldUserfault(fd)) }) != nil {
+		return unix.ESRCH
+	}
+	return err
+}
+
 // copyIn installs write-protected private pages.
-func (u userfault) copyIn(addr uint64, data []byte) (done uint64, err error) {
+func (u heldUserfault) copyIn(addr uint64, data []byte) (done uint64, err error) {
 	const protect = 2
 	arg := struct {
 		to                  uint64
 		from                *byte // the kernel reads length bytes
 		length, mode, count uint64
 	}{to: addr, from: &data[0], length: uint64(len(data)), mode: dontWake | protect}
-	err = request(u, requestCopy, &arg)
+	_, err = ioctl(uintptr(u), requestCopy, &arg)
 	return progress(arg.count, err)
 }
 
 // mapFile installs the pages of the file that is mapped at r.
-func (u userfault) mapFile(r Range) (done uint64, err error) {
+func (u heldUserfault) mapFile(r Range) (done uint64, err error) {
 	arg := [4]uint64{r.Start, r.Size(), dontWake}
-	err = request(u, requestContinue, &arg)
+	_, err = ioctl(uintptr(u), requestContinue, &arg)
 	return progress(arg[3], err)
 }
 
@@ -144,8 +154,7 @@ func (u userfault) mapZeros(r Range) (done uint64, err error) {
 
 // probe returns what the kernel says of the address space, which it looks at before the range. Only a stack can be there.
 func (u userfault) probe() error {
-	_, err := u.mapFile(pageAt(tracee.UserTop - pageSize))
-	return err
+	return request(u, requestContinue, &[4]uint64{tracee.UserTop - pageSize, pageSize, dontWake})
 }
 
 // isDead reports whether the address space has gone, by an exit or an exec.

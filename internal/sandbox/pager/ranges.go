@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math/bits"
 	"sort"
-
-	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
 func pageAt(addr uint64) Range { return Range{Start: addr, End: addr + pageSize} }
@@ -71,20 +69,21 @@ func byWindow(r Range) iter.Seq[Range] {
 }
 
 // runsOf joins the addresses of pages, which are in order, into ranges.
-func runsOf(addrs []uint64) (runs []Range) {
+func runsOf(addrs []uint64) []Range {
+	runs := make([]Range, 0, countRuns(addrs))
 	for _, addr := range addrs {
 		runs = extend(runs, pageAt(addr))
 	}
 	return runs
 }
 
-// excerpt returns the pages of a blob at addrs, end to end.
-func excerpt(blob snapshot.Blob, addrs []uint64) snapshot.Excerpt {
-	var ranges []snapshot.Range
-	for _, r := range runsOf(addrs) {
-		ranges = append(ranges, snapshot.Range{Offset: int64(r.Start), Length: int64(r.Size())})
+func countRuns(addrs []uint64) (n int) {
+	for i, addr := range addrs {
+		if i == 0 || addr != addrs[i-1]+pageSize {
+			n++
+		}
 	}
-	return snapshot.Excerpt{Blob: blob, Selection: snapshot.Select(ranges)}
+	return n
 }
 
 // A bitmap has a bit for each page of a window, which it finds by the page's address.
@@ -107,4 +106,48 @@ func (b *bitmap) add(other bitmap) {
 	for i := range b {
 		b[i] |= other[i]
 	}
+}
+
+func (b bitmap) without(other bitmap) bitmap {
+	for i := range b {
+		b[i] &^= other[i]
+	}
+	return b
+}
+
+func (b *bitmap) setAll(r Range) {
+	for addr := r.Start; addr < r.End; addr += pageSize {
+		b.set(addr)
+	}
+}
+
+func bitmapOf(addrs []uint64) (b bitmap) {
+	for _, addr := range addrs {
+		b.set(addr)
+	}
+	return b
+}
+
+// runs yields its pages, taken to be those of the window that holds addr.
+func (b *bitmap) runs(addr uint64) iter.Seq[Range] {
+	start := around(addr, windowSize).Start
+	return func(yield func(Range) bool) {
+		for from := b.next(0, 0); from < windowPages; {
+			to := b.next(from, ^uint64(0))
+			if !yield(Range{Start: start + from*pageSize, End: start + to*pageSize}) {
+				return
+			}
+			from = b.next(to, 0)
+		}
+	}
+}
+
+// next returns the first index from an index on whose bit differs from those of passed, or windowPages.
+func (b *bitmap) next(from, passed uint64) uint64 {
+	for ; from < windowPages; from = from/64*64 + 64 {
+		if word := (b[from/64] ^ passed) >> (from % 64); word != 0 {
+			return from + uint64(bits.TrailingZeros64(word))
+		}
+	}
+	return windowPages
 }

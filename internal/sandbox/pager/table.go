@@ -203,6 +203,9 @@ type editor struct {
 	table *table
 	start uint64
 	leaf  *leaf // the copy that is being changed, if any
+	// deltas is the leaf's once it has been given one. finish copies them out, and the next leaf uses it again.
+	deltas []byte
+	grown  bool
 }
 
 func (e *editor) open(addr uint64) *leaf {
@@ -224,8 +227,12 @@ func (e *editor) set(addr uint64, to entry) { e.open(addr).entries[indexOf(addr)
 
 func (e *editor) setDelta(addr uint64, delta []byte, flags entry) {
 	l := e.open(addr)
-	l.entries[indexOf(addr)] = entryOf(asDelta, uint32(len(l.deltas))) | flags
-	l.deltas = append(l.deltas, delta...)
+	if !e.grown {
+		e.deltas, e.grown = append(e.deltas[:0], l.deltas...), true
+	}
+	l.entries[indexOf(addr)] = entryOf(asDelta, uint32(len(e.deltas))) | flags
+	e.deltas = append(e.deltas, delta...)
+	l.deltas = e.deltas
 }
 
 // fill gives every page of r a kind that has no value.
@@ -248,7 +255,8 @@ func (e *editor) finish() {
 	if l == nil {
 		return
 	}
-	e.leaf = nil
+	grown := e.grown
+	e.leaf, e.grown = nil, false
 	if l.entries == [windowPages]entry{} {
 		delete(e.table.leaves, e.start)
 		return
@@ -259,7 +267,7 @@ func (e *editor) finish() {
 			used += len(l.delta(page))
 		}
 	}
-	if used < cap(l.deltas) {
+	if grown || used < cap(l.deltas) {
 		kept := make([]byte, 0, used)
 		for i, page := range l.entries {
 			if page.kind() == asDelta {

@@ -128,18 +128,19 @@ func InBulk(ctx context.Context) context.Context { return pagecache.InBulk(ctx) 
 // Read copies Offloaded pages into data, end to end.
 func (v *View) Read(ctx context.Context, ranges []Range, data []byte) error {
 	// Many ranges lie in one piece, and are best read together. So are the slots of neighbouring pieces.
-	var fromDisk []slotRead
+	slots, room := slotLists.Get().(*[windowPages]slotRead), lists.Get().(*list)
+	defer slotLists.Put(slots)
+	defer lists.Put(room)
+	fromDisk, addrs := slots[:0], room[:0]
 	var p piece
-	var addrs []uint64
 	flush := func() error {
-		if addrs == nil {
+		if len(addrs) == 0 {
 			return nil
 		}
 		size := len(addrs) * pageSize
-		slots, err := v.group.readAllButSlots(ctx, p, addrs, data[:size])
-		fromDisk = append(fromDisk, slots...)
-		data = data[size:]
-		addrs = nil
+		var err error
+		fromDisk, err = v.group.readAllButSlots(ctx, p, addrs, data[:size], fromDisk)
+		data, addrs = data[size:], addrs[:0]
 		return err
 	}
 	for _, r := range ranges {

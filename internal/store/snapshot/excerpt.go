@@ -151,16 +151,27 @@ func (g *gather) add(ctx context.Context, r Reader, x Excerpt, p []byte, off int
 	return err
 }
 
+// fewExtents is the most that a reader asks for who will probably be back for the rest of their chunks.
+const fewExtents = 3
+
+// read asks once for a chunk that neighbouring extents share.
 func (g *gather) read(ctx context.Context, r Reader) error {
-	refs := make([]pack.Ref, len(g.extents))
+	var refs []pack.Ref
+	var firsts []int // of each chunk's extents
 	for i, e := range g.extents {
-		refs[i] = e.chunk.Ref
+		if i == 0 || e.chunk.Ref != refs[len(refs)-1] {
+			refs, firsts = append(refs, e.chunk.Ref), append(firsts, i)
+		}
 	}
+	firsts = append(firsts, len(g.extents))
 	var misfit error
-	err := each(ctx, r, refs, func(i int, data []byte) (partly bool) {
-		part, err := g.extents[i].cut(data)
-		misfit = cmp.Or(misfit, err)
-		return copy(g.places[i], part) < len(data)
+	err := each(ctx, r, refs, func(k int, data []byte) (partly bool) {
+		copied := 0
+		for i := firsts[k]; i < firsts[k+1]; i++ {
+			part, err := g.extents[i].cut(data)
+			misfit, copied = cmp.Or(misfit, err), copied+copy(g.places[i], part)
+		}
+		return copied < len(data) && len(g.extents) <= fewExtents
 	})
 	return cmp.Or(err, misfit)
 }
@@ -179,8 +190,15 @@ func (x Excerpt) DataRanges(ctx context.Context, r Reader, off, n int64) ([]Rang
 func (x Excerpt) Refs(ctx context.Context, r Reader, off, n int64) ([]pack.Ref, error) {
 	var refs []pack.Ref
 	err := x.scan(ctx, r, off, off+min(n, MaxBlobSize), func(e extent) error {
-		refs = append(refs, e.chunk.Ref)
+		refs = appendRef(refs, e.chunk.Ref)
 		return nil
 	})
 	return refs, err
+}
+
+func appendRef(refs []pack.Ref, ref pack.Ref) []pack.Ref {
+	if n := len(refs); n > 0 && refs[n-1] == ref {
+		return refs
+	}
+	return append(refs, ref)
 }
