@@ -79,8 +79,11 @@ func (p pages) minus(q pages) (out pages) {
 }
 
 func (p pages) within(limit span) (out pages) {
-	for i := sort.Search(len(p), func(i int) bool { return p[i].End > limit.Start }); i < len(p) && p[i].Start < limit.End; i++ {
-		out = append(out, span{Start: max(p[i].Start, limit.Start), End: min(p[i].End, limit.End)})
+	p = p[sort.Search(len(p), func(i int) bool { return p[i].End > limit.Start }):]
+	p = p[:sort.Search(len(p), func(i int) bool { return p[i].Start >= limit.End })]
+	out = slices.Grow(out, len(p))
+	for _, s := range p {
+		out = append(out, span{Start: max(s.Start, limit.Start), End: min(s.End, limit.End)})
 	}
 	return out
 }
@@ -119,6 +122,7 @@ func roundUp(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSize - 1
 
 // encode returns alternating counts of the pages outside and inside the set, from start on.
 func (p pages) encode(start uint64) (counts []uint64) {
+	counts = slices.Grow(counts, 2*len(p))
 	for _, s := range p {
 		counts = append(counts, (s.Start-start)/pageSize, s.Size()/pageSize)
 		start = s.End

@@ -13,6 +13,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
 )
 
@@ -29,7 +30,6 @@ const (
 )
 
 var (
-	buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 	// A child's pages hold allBuffered while they wait for its parent's blob. So once a process has been copied out,
 	// its blob must need no more of that. It needs allOffloaded, whose holders wait for no blob.
 	allBuffered  = semaphore.NewWeighted(maxAllBuffered)
@@ -198,8 +198,7 @@ func borrowBuffer(size int64) (data []byte, free func()) {
 	if size < bufferSize/8 {
 		return make([]byte, size), func() {}
 	}
-	buf := buffers.Get().(*[bufferSize]byte)
-	return buf[:size], func() { buffers.Put(buf) }
+	return pagecache.Borrow(int(size))
 }
 
 // edit starts the next blob from the previous one, with everything but the dirty pages in place.

@@ -11,6 +11,7 @@ import (
 	"github.com/forkyard/forkyard/internal/store/blob"
 	"github.com/forkyard/forkyard/internal/store/chunk"
 	"github.com/forkyard/forkyard/internal/store/pack"
+	"github.com/forkyard/forkyard/internal/store/pagecache"
 )
 
 const (
@@ -145,8 +146,7 @@ func (w *Rewriter) encode(b, data []byte) []byte {
 }
 
 // encodeLeaves appends what encode makes of each leaf to b, and sets its place in encoded.
-func (w *Rewriter) encodeLeaves(ctx context.Context, b []byte, leaves []link, encoded [][]byte) ([]byte, error) {
-	b = slices.Grow(b, int(totalBytes(leaves))+len(leaves))
+func (w *Rewriter) encodeLeaves(ctx context.Context, b []byte, leaves []link, encoded [][]byte) error {
 	staged, hasStaged := w.reader.(stagedReader)
 	_, takesRecords := w.sink.(recordSink)
 	var refs []pack.Ref
@@ -161,18 +161,15 @@ func (w *Rewriter) encodeLeaves(ctx context.Context, b []byte, leaves []link, en
 		}
 	}
 	if refs == nil {
-		return b, nil
+		return nil
 	}
-	err := each(ctx, w.reader, refs, func(k int, data []byte) bool {
+	return each(ctx, w.reader, refs, func(k int, data []byte) bool {
 		start := len(b)
 		b = w.encode(b, data)
 		encoded[places[k]] = b[start:]
 		return false
 	})
-	return b, err
 }
-
-var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
 // put stores a result of encode.
 func (w *Rewriter) put(ctx context.Context, hash chunk.Hash, encoded []byte) (pack.Location, error) {
@@ -391,14 +388,16 @@ func (j *rewrite) copyBatch(ctx context.Context, batch []link) error {
 	// Enough parts to keep several cores busy, and few enough to read each at once.
 	size := max(4, len(batch)/16)
 	parts := slices.Collect(slices.Chunk(batch, size))
-	buffers := make([]*[]byte, len(parts))
-	for i := range buffers {
-		buffers[i] = encodings.Get().(*[]byte)
-		defer encodings.Put(buffers[i])
+	// A record is at most a byte longer than its chunk.
+	room, giveBack := pagecache.Borrow(int(totalBytes(batch)) + len(batch))
+	defer giveBack()
+	buffers := make([][]byte, len(parts))
+	for i, part := range parts {
+		n := int(totalBytes(part)) + len(part)
+		buffers[i], room = room[:0:n], room[n:]
 	}
-	err := inParallel(ctx, len(parts), runtime.GOMAXPROCS(0), 1, func(i int) (err error) {
-		*buffers[i], err = j.encodeLeaves(ctx, (*buffers[i])[:0], parts[i], encoded[i*size:])
-		return err
+	err := inParallel(ctx, len(parts), runtime.GOMAXPROCS(0), 1, func(i int) error {
+		return j.encodeLeaves(ctx, buffers[i], parts[i], encoded[i*size:])
 	})
 	if err != nil {
 		return err
