@@ -105,7 +105,7 @@ const (
 	// settle is how long after its last change a file may still have pages to write out.
 	settle = 10 * time.Second
 	// A Sweeper works for no more than one part in idleShare of the time.
-	idleShare = 4
+	idleShare = 16
 )
 
 // A Sweeper drops the pages of a directory's files. It is safe for concurrent use.
