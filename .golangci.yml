@@ -178,6 +178,7 @@ linters:
             - github.com/forkyard/forkyard/internal/store/blob
             - github.com/forkyard/forkyard/internal/store/chunk
             - github.com/forkyard/forkyard/internal/store/pack
+            - github.com/forkyard/forkyard/internal/store/pagecache
             - github.com/forkyard/forkyard/internal/store/snapshot
             - github.com/forkyard/forkyard/internal/sandbox/budget
             - github.com/forkyard/forkyard/internal/sandbox/devices
