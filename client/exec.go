@@ -73,7 +73,7 @@ func (s *Sandbox) execAs(ctx context.Context, req *api.ExecRequest, id string, o
 		}
 		ctx, call = s.history.begin(ctx, asked, target, nil)
 	}
-	return s.follow(ctx, target, out, req, call, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	return s.follow(ctx, target, target.Key, out, req, call, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		try := proto.CloneOf(req)
 		try.Target, try.StdoutOffset, try.StderrOffset, try.Begun = target, stdout, stderr, started != nil
 		try.CheckKey = req.CheckKey || ownKey != "" && !s.client.uncheckedKeys
@@ -106,7 +106,7 @@ func (s *Sandbox) attach(ctx context.Context, command string, out Output, fromNo
 
 func (s *Sandbox) attachStrictly(ctx context.Context, command string, out Output, fromNow bool) (*Result, error) {
 	target := s.Target()
-	return s.follow(ctx, target, out, &api.ExecRequest{}, nil, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
+	return s.follow(ctx, target, command, out, &api.ExecRequest{}, nil, func(stdout, stderr uint64, started *api.Started) (*execStream, error) {
 		return s.client.Guest.Attach(ctx, &api.AttachRequest{
 			Target: target, Command: command, StdoutOffset: stdout, StderrOffset: stderr,
 			FromNow: fromNow && started == nil, Begun: started != nil, Cut: started.GetCut(),
@@ -135,12 +135,22 @@ func (t *tap) write(p []byte) (err error) {
 }
 
 // follow is given the request that starts the command with its place in the history, or an empty one and nil.
-func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, req *api.ExecRequest, call *pastCall,
+func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string, out Output, req *api.ExecRequest, call *pastCall,
 	open func(stdout, stderr uint64, started *api.Started) (*execStream, error),
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
 	var started *api.Started
 	tries, cutByFault, background, bounded := 0, false, req.Background, false
+	began, skipped := time.Now(), false
+	seen := func(givenUp bool) progress {
+		return progress{command: command, generation: target.Generation, stdout: stdout.sum, stderr: stderr.sum, whole: !skipped, givenUp: givenUp, from: began}
+	}
+	pass := func(t *tap, p []byte) error {
+		if t.sum.add(p); t.to != nil { // before its caller can act on it
+			s.history.noteProgress(seen(false))
+		}
+		return t.write(p)
+	}
 	err := s.client.retry(ctx, func(progressed func()) error {
 		tries++
 		stream, err := open(stdout.offset, stderr.offset, started)
@@ -164,15 +174,14 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, re
 				}
 				cutByFault = cutByFault || tries > 1 && e.Started.Cut && !started.GetCut()
 				started = e.Started
+				skipped = skipped || started.StdoutOffset > stdout.offset || started.StderrOffset > stderr.offset
 				stdout.offset, stderr.offset = max(stdout.offset, started.StdoutOffset), max(stderr.offset, started.StderrOffset)
 			case *api.ExecEvent_Stdout:
 				progressed()
-				stdout.sum.add(e.Stdout)
-				return stdout.write(e.Stdout)
+				return pass(&stdout, e.Stdout)
 			case *api.ExecEvent_Stderr:
 				progressed()
-				stderr.sum.add(e.Stderr)
-				return stderr.write(e.Stderr)
+				return pass(&stderr, e.Stderr)
 			case *api.ExecEvent_Exit:
 				result.Exit = e.Exit
 			case nil: // the gateway is alive, and waiting
@@ -206,6 +215,10 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, re
 		result.Exit = exit
 	}
 	if result.Exit == nil {
+		onlyReads := call == nil && (out.Stdout != nil || out.Stderr != nil)
+		if !background && !onlyReads && api.KindOf(err) != api.SandboxLost && (started != nil || isFault(err)) {
+			s.history.noteProgress(seen(true))
+		}
 		return result, s.history.end(call, nil, err)
 	}
 	interrupted := s.reviewInput(ctx, result.Command, result.Exit)
@@ -217,9 +230,9 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, out Output, re
 	if interrupted {
 		err = api.Verdict(result.Exit, api.FailureOf(err))
 	}
-	seen := ending{command: result.Command, generation: target.Generation, code: result.Exit.Code, stdout: stdout.sum, stderr: stderr.sum}
-	seen.whole = stdout.sum.length == stdout.offset && stderr.sum.length == stderr.offset
-	return result, s.history.end(call, &seen, err)
+	end := seen(false)
+	end.code = result.Exit.Code
+	return result, s.history.end(call, &end, err)
 }
 
 // leave makes one try. If that fails, the host stops waiting after a minute.

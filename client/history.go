@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,6 +43,7 @@ type pastCall struct {
 	after, number uint64
 	// began and ended are by history.clock.
 	began, ended uint64
+	start        time.Time
 	// answered says that its caller has had an answer that stands, and failure what kind of error that was, if it had no effect.
 	answered bool
 	failure  api.Failure_Kind
@@ -82,29 +85,31 @@ func (c *checksum) add(p []byte) {
 	c.length, c.crc = c.length+uint64(len(p)), crc32.Update(c.crc, crc32.IEEETable, p)
 }
 
-func (c *checksum) Write(p []byte) (int, error) {
-	c.add(p)
-	return len(p), nil
-}
-
-// An ending is how a caller has seen a command end.
-type ending struct {
+// A progress is how far a caller has seen a command get.
+type progress struct {
 	command        string
 	generation, at uint64
-	code           int32
 	stdout, stderr checksum
-	// whole says that both were seen from their start, and trusted that it was not interrupted.
-	whole, trusted bool
+	// whole says that both were seen from their start.
+	whole bool
+	// These are of one that has ended. trusted says that it was not interrupted.
+	ended, trusted bool
+	code           int32
+	// These are of one that has not. givenUp says that its caller was waiting for the end, so that its output does not tell how far it had got.
+	givenUp     bool
+	from, until time.Time
 }
 
 type history struct {
 	surplus *surplus
 
-	mu      sync.Mutex
-	calls   []*pastCall
-	endings []ending
-	bytes   int
-	clock   uint64
+	mu    sync.Mutex
+	calls []*pastCall
+	seen  []progress
+	// recent has, by command, what has been seen since the last call began.
+	recent map[string]progress
+	bytes  int
+	clock  uint64
 	// These are when the last call of any kind began, and when the last recovery was asked for.
 	lastCall, recoveryBegan uint64
 	// The other two are numbers of that generation.
@@ -150,7 +155,12 @@ func (h *history) add(c *pastCall) int {
 		return 0
 	}
 	h.enter(c.generation)
-	c.after, c.began = h.latest, h.tick()
+	for command, p := range h.recent {
+		if command != c.key { // a repeat waits on
+			h.addSeen(p)
+		}
+	}
+	c.after, c.began, c.start = h.latest, h.tick(), time.Now()
 	h.calls, h.bytes = append(h.calls, c), h.bytes+c.bytes
 	for h.bytes > mostCallBytes || len(h.calls) > mostCalls {
 		h.forgetOldest()
@@ -165,7 +175,32 @@ func (h *history) forgetThrough(began uint64) {
 	for len(h.calls) > 0 && h.calls[0].began <= began {
 		h.forgetOldest()
 	}
-	h.endings = slices.DeleteFunc(h.endings, func(e ending) bool { return e.at < began })
+	h.seen = slices.DeleteFunc(h.seen, func(p progress) bool { return p.at < began })
+}
+
+// noteProgress is for a command that has not ended.
+func (h *history) noteProgress(p progress) {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.recent == nil {
+		h.recent = map[string]progress{}
+	}
+	p.at, p.until, p.givenUp = h.tick(), time.Now(), p.givenUp || h.recent[p.command].givenUp
+	h.recent[p.command] = p
+}
+
+func (h *history) addSeen(p progress) {
+	delete(h.recent, p.command)
+	if h.seen = append(h.seen, p); len(h.seen) <= 2*mostCalls {
+		return
+	}
+	for passed := false; !passed && len(h.calls) > 0; h.forgetOldest() { // the next call has waited for the oldest
+		passed = h.calls[0].began > h.seen[0].at
+	}
+	h.seen = h.seen[1:]
 }
 
 func (h *history) forgetOldest() {
@@ -198,7 +233,7 @@ func isFault(err error) bool {
 }
 
 // end returns the error that the caller is to have. c and seen may be nil.
-func (h *history) end(c *pastCall, seen *ending, err error) error {
+func (h *history) end(c *pastCall, seen *progress, err error) error {
 	if h == nil {
 		return err
 	}
@@ -209,15 +244,15 @@ func (h *history) end(c *pastCall, seen *ending, err error) error {
 	}
 	if c != nil {
 		c.cancel()
-		c.ended, c.answered = h.tick(), !isFault(err)
+		c.ended, c.answered = h.tick(), !isFault(err) && !h.recent[c.key].givenUp
 		c.lost = api.KindOf(err) == api.SandboxLost
 		if c.answered && c.number == 0 {
 			c.failure = api.KindOf(err)
 		}
 	}
 	if seen != nil {
-		seen.at, seen.trusted = h.tick(), !isFault(err)
-		h.endings = append(h.endings[max(len(h.endings)+1-mostCalls, 0):], *seen)
+		seen.at, seen.ended, seen.trusted = h.tick(), true, !isFault(err)
+		h.addSeen(*seen)
 	}
 	return err
 }
@@ -236,7 +271,8 @@ func (h *history) saving() (saved func()) {
 		for len(h.calls) > 0 && h.calls[0].ended != 0 && h.calls[0].ended < began {
 			h.dropOldest()
 		}
-		h.endings = slices.DeleteFunc(h.endings, func(e ending) bool { return e.at < began })
+		h.seen = slices.DeleteFunc(h.seen, func(p progress) bool { return p.at < began })
+		maps.DeleteFunc(h.recent, func(_ string, p progress) bool { return p.at < began })
 	}
 }
 
@@ -277,9 +313,9 @@ func (h *history) replace(fork func(exposed bool) (heir string, err error)) erro
 // losses are what a saved state lacks.
 type losses struct {
 	calls []LostCall
-	// replay has the calls to make again, in their order, and endings what to wait for.
-	replay  []pastCall
-	endings []ending
+	// replay has the calls to make again, in their order, and seen what to wait for between them.
+	replay []pastCall
+	seen   []progress
 	// obstacle says why a replay could not give the same state, if it could not.
 	obstacle string
 }
@@ -319,16 +355,15 @@ func (h *history) left(calls []*pastCall, answered func(*pastCall) bool) (left m
 	return left, obstacle
 }
 
-// lossesOf compares the history with a state that has the calls of that generation up to the number saved.
-func (h *history) lossesOf(generation, saved uint64) (found losses) {
+// lossesOf compares the history with a state that has the calls of that generation up to the number saved, and those commands.
+func (h *history) lossesOf(generation, saved uint64, running ...*api.CommandInfo) (found losses) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.enter(generation)
 	calls := slices.DeleteFunc(slices.Clone(h.calls), func(c *pastCall) bool { return c.generation != 0 && c.generation != generation })
-	found.endings = slices.DeleteFunc(slices.Clone(h.endings), func(e ending) bool { return e.generation != generation })
 	trusted := map[string]bool{}
-	for _, e := range found.endings {
-		trusted[e.command] = trusted[e.command] || e.trusted
+	for _, p := range h.seen {
+		trusted[p.command] = trusted[p.command] || p.trusted && p.generation == generation
 	}
 	answered := func(c *pastCall) bool { return c.answered || trusted[c.key] }
 	var savedBegan uint64
@@ -365,11 +400,45 @@ func (h *history) lossesOf(generation, saved uint64) (found losses) {
 			found.replay = append(found.replay, *c)
 		}
 	}
-	found.endings = slices.DeleteFunc(found.endings, func(e ending) bool { return left[e.command] })
+	h.addWaits(&found, running, left, generation, savedBegan)
 	if h.forgotten > saved {
 		found.addUnknown("earlier calls, which were too many or too large to remember")
 	} else if highest > accounted {
 		found.addUnknown(fmt.Sprint(highest-accounted, " calls or connections that this handle did not make"))
 	}
 	return found
+}
+
+// addWaits adds what callers have seen of the commands that are running or will be replayed. The saved state is from after savedBegan.
+func (h *history) addWaits(found *losses, running []*api.CommandInfo, left map[string]bool, generation, savedBegan uint64) {
+	present, calls := map[string]bool{}, map[string]*pastCall{}
+	for _, c := range running {
+		present[c.Command] = !left[c.Command]
+	}
+	for _, c := range found.replay {
+		present[c.key] = true
+	}
+	for _, c := range slices.Backward(h.calls) {
+		calls[c.key] = c
+	}
+	all := slices.Clone(h.seen)
+	for _, p := range h.recent {
+		if p.givenUp = false; p.whole { // no call has overtaken it
+			all = append(all, p)
+		}
+	}
+	slices.SortFunc(all, func(a, b progress) int { return cmp.Compare(a.at, b.at) })
+	for _, p := range all {
+		name := p.command
+		if c := calls[p.command]; c != nil {
+			name, p.from = c.String(), c.start
+		}
+		switch {
+		case !present[p.command] || p.generation != 0 && p.generation != generation || !p.ended && p.at < savedBegan:
+		case p.ended || p.whole && !p.givenUp:
+			found.seen = append(found.seen, p)
+		default:
+			found.obstacle = "it is not known how far this command had got when its caller went on: " + name
+		}
+	}
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/forkyard/forkyard/api"
 )
 
@@ -48,7 +46,6 @@ type recovery struct {
 	digest string
 	// These are set once its heir has answered.
 	lost     *losses
-	running  []*api.CommandInfo
 	replayed bool
 	failure  error
 }
@@ -99,7 +96,7 @@ func (r *recovery) replace(ctx context.Context, old *Sandbox, how Recovery) erro
 	if listing.StartedFrom.GetSandbox() == old.ID {
 		saved = listing.StartedFrom.Count
 	}
-	r.lost, r.running = new(old.history.lossesOf(old.Generation(), saved)), listing.Commands
+	r.lost = new(old.history.lossesOf(old.Generation(), saved, listing.Commands...))
 	if listing.StartedFrom.GetSandbox() == r.heir.ID { // it has been paused already
 		r.lost.obstacle = "it is not known which calls the saved state has"
 	}
@@ -128,118 +125,15 @@ func (r *recovery) replay(ctx context.Context, how Recovery) error {
 		return diverged("the sandbox cannot be replayed: %s", r.lost.obstacle)
 	}
 	for try := 1; ; try++ {
-		err := replay(ctx, r.heir, r.lost, r.running)
+		err := replay(ctx, r.heir, r.lost)
 		if !isFault(err) || errors.Is(err, ErrDiverged) || api.KindOf(err) == api.Unavailable || try == mostReplays {
 			return err
 		}
 		next := &r.heir.recovery
 		failure := next.replace(ctx, r.heir, how)
-		r.heir, r.running = cmp.Or(next.heir, r.heir), next.running
+		r.heir = cmp.Or(next.heir, r.heir)
 		if failure != nil || next.digest != r.digest { // or it was saved in the midst of the replay
 			return err
 		}
 	}
-}
-
-// A replayed is a command of a replay.
-type replayed struct {
-	name string
-	// done is nil unless it is being followed.
-	done           chan struct{}
-	stdout, stderr checksum
-	result         *Result
-	err            error
-}
-
-// replay begins the calls in the order in which they took effect, each after the endings that its caller had seen.
-func replay(ctx context.Context, heir *Sandbox, lost *losses, running []*api.CommandInfo) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	commands, endings := map[string]*replayed{}, lost.endings
-	for _, c := range running {
-		commands[c.Command] = &replayed{name: "command " + c.Command}
-	}
-	awaitBefore := func(moment uint64) error {
-		for ; len(endings) > 0 && endings[0].at < moment; endings = endings[1:] {
-			if c := commands[endings[0].command]; c != nil { // or else it had ended before the save
-				if err := c.compare(ctx, heir, endings[0]); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}
-	for _, call := range lost.replay {
-		if err := awaitBefore(call.began); err != nil {
-			return err
-		}
-		var err error
-		if req, ok := call.req.(*api.ExecRequest); ok {
-			commands[call.key] = &replayed{name: call.String()}
-			err = commands[call.key].start(ctx, heir, req, call.key)
-		} else {
-			err = heir.resend(ctx, &call)
-		}
-		if isFault(err) {
-			return err
-		}
-		if api.KindOf(err) != call.failure {
-			return diverged("%v gave %v, and its replay %v", &call, call.failure, err)
-		}
-	}
-	return awaitBefore(^uint64(0))
-}
-
-func (s *Sandbox) resend(ctx context.Context, call *pastCall) error {
-	req := proto.Clone(call.req).(change)
-	if input, ok := req.(*api.InputRequest); ok {
-		input.HeldUs, input.DelayedUs = 0, 0
-		if len(input.Data) == 0 && !input.Close {
-			return nil
-		}
-	}
-	target := req.GetTarget()
-	target.Sandbox, target.Generation, target.Host = s.ID, s.Generation(), s.Host()
-	return call.send(ctx, s, req)
-}
-
-// start returns once the command has started, or has failed to.
-func (c *replayed) start(ctx context.Context, heir *Sandbox, req *api.ExecRequest, key string) error {
-	req = proto.CloneOf(req)
-	req.Snapshot, req.Replayed = false, true
-	started, done := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(done)
-		c.result, c.err = heir.execAs(ctx, req, key, Output{Stdout: &c.stdout, Stderr: &c.stderr, Started: func(*api.Started) { close(started) }})
-	}()
-	select {
-	case <-started:
-	case <-done:
-		if c.result.Command == "" {
-			return c.err
-		}
-	}
-	c.done = done
-	if req.Background {
-		<-done
-		c.done = nil
-	}
-	return nil
-}
-
-func (c *replayed) compare(ctx context.Context, heir *Sandbox, was ending) error {
-	if c.done != nil {
-		<-c.done
-	} else if c.result == nil || c.result.Exit == nil {
-		c.result, c.err = heir.attachStrictly(ctx, was.command, Output{Stdout: &c.stdout, Stderr: &c.stderr}, false)
-	}
-	switch exit := c.result.Exit; {
-	case exit == nil || isFault(c.err):
-		return c.err
-	case exit.Code != was.code:
-		return diverged("%s ended with %d, and its replay with %d", c.name, was.code, exit.Code)
-	case was.whole && (c.stdout != was.stdout || c.stderr != was.stderr):
-		return diverged("the replay of %s has written another output", c.name)
-	}
-	return nil
 }

@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"archive/tar"
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -104,17 +107,43 @@ func TestRecover(t *testing.T) {
 		return box
 	}
 
-	t.Run("ReplaysACancelledCallThatItsCallerHasGoneOnFrom", func(t *testing.T) {
-		box := withCancelledCall(t)
-		open := begin(ctx, box, "printf b >>/log; sleep 1000")
-		heir, _, err := box.Recover(ctx, replay)
-		check(t, err)
-		wantKind(t, "the open call", <-open, api.SandboxLost)
-		if running := must(c.Guest.ListCommands(ctx, heir.Target()))(t).Commands; len(running) != 1 {
-			t.Fatalf("it runs %v", running)
+	// CF-2
+	t.Run("LetsNoCallOvertakeACancelledOne", func(t *testing.T) {
+		for name, goOn := range map[string]func(*client.Sandbox){
+			"an open call":     func(box *client.Sandbox) { begin(ctx, box, "printf b >>/log; sleep 1000") },
+			"an answered call": func(box *client.Sandbox) { sh(t, box, "printf b >>/log") },
+		} {
+			box := withCancelledCall(t)
+			goOn(box)
+			heir, _, err := box.Recover(ctx, replay)
+			if !errors.Is(err, client.ErrDiverged) || !strings.Contains(err.Error(), "how far") {
+				t.Errorf("%s gives %v", name, err)
+			}
+			check(t, heir.Destroy(ctx))
 		}
-		wantOutput(t, heir, "until [ -s /log ]; do sleep 0.05; done; cat /log", "a")
-		check(t, heir.Destroy(ctx))
+	})
+
+	t.Run("WaitsForTheOutputThatItsCallerHadSeen", func(t *testing.T) {
+		for greeting, want := range map[string]error{"ready": nil, "$SRANDOM$SRANDOM | md5sum": client.ErrDiverged} {
+			box := create(t)
+			script := "sleep 1; printf a >>/log; echo " + greeting + "; sleep 1000"
+			job := must(box.Exec(ctx, &api.ExecRequest{Script: script, Background: true}, client.Output{}))(t)
+			reader, writer := io.Pipe()
+			go box.Attach(ctx, job.Command, client.Output{Stdout: writer})
+			must(bufio.NewReader(reader).ReadString('\n'))(t)
+			sh(t, box, "printf b >>/log")
+			for range 2 {
+				heir, _, err := box.Recover(ctx, replay)
+				if box = heir; !errors.Is(err, want) {
+					t.Errorf("%s gives %v", greeting, err)
+				}
+				if err != nil {
+					break
+				}
+				wantOutput(t, box, "cat /log", "ab")
+			}
+			check(t, box.Destroy(ctx))
+		}
 	})
 
 	t.Run("RefusesAReplayIfACallerMayHaveGoneOn", func(t *testing.T) {

@@ -161,16 +161,76 @@ async def cancel(call):
     await asyncio.wait([call])
 
 
-@pytest.mark.parametrize("is_repeat", [False, True])
-async def test_a_cancelled_call_is_replayed_if_its_caller_has_gone_on(box, is_repeat):
-    await cancel(await begin(box, "a", "first" if is_repeat else None))
-    call = await (begin(box, "a", "first") if is_repeat else begin(box, "b"))
+async def test_a_cancelled_call_that_is_being_repeated_is_left_to_its_caller(box):
+    await cancel(await begin(box, "a", "first"))
+    call = await begin(box, "a", "first")
     heir = await box.recover(replay=True)
     with pytest.raises(SandboxLost):
         await call
-    assert len(await heir.commands()) == (0 if is_repeat else 1)
-    if not is_repeat:
-        assert (await heir.exec("until [ -s /log ]; do sleep 0.05; done; cat /log")).stdout == "a"
+    assert not await heir.commands()
+
+
+# CF-2
+@pytest.mark.parametrize("then", ["an answered call", "an open call", "a kill"])
+@pytest.mark.parametrize("what", ["a call", "a call that was saved", "a wait for a job"])
+async def test_no_call_overtakes_a_command_whose_caller_gave_up(yard, box, what, then):
+    if what == "a wait for a job":
+        wait = asyncio.create_task((await box.start("sleep 1000", key="first")).wait())
+        await asyncio.sleep(0.1)
+    else:
+        wait = await begin(box, "a", "first")
+    if what == "a call that was saved":
+        await (await yard.sandbox(box.id).snapshot()).delete()
+    await cancel(wait)
+    open_calls = [await begin(box, "b")] if then == "an open call" else []
+    if then == "an answered call":
+        await box.exec("printf b >>/log")
+    if then == "a kill":
+        await box.command("first").kill()
+        await box.command("first").wait()
+    outcome, *_ = await asyncio.gather(box.recover(replay=True), *open_calls, return_exceptions=True)
+    assert isinstance(outcome, Diverged) and "how far" in str(outcome)
+
+
+@pytest.mark.parametrize("then", ["a wait", "a repeat", "a snapshot"])
+async def test_a_cancelled_call_is_no_obstacle_once_it_is_settled(box, then):
+    begun, script = asyncio.Event(), "printf a >>/log; echo; sleep 1"
+    call = asyncio.create_task(box.exec(script, key="first", on_stdout=lambda _: begun.set()))
+    await begun.wait()
+    await cancel(call)
+    if then == "a snapshot":
+        await (await box.snapshot()).delete()
+    else:
+        await (box.command("first").wait() if then == "a wait" else box.exec(script, key="first"))
+    await box.exec("printf b >>/log")
+    assert await (await box.recover(replay=True)).read("/log") == b"ab"
+
+
+@pytest.mark.parametrize("way", ["a job", "a callback"])
+async def test_a_replay_waits_for_the_output_that_its_caller_had_seen(box, way):
+    script = "sleep 1; printf a >>/log; echo ready; until [ -e /go ]; do sleep 0.05; done"
+    if way == "a job":
+        async for _ in await box.start(script):
+            break
+        await box.exec("printf b >>/log")
+    else:
+        ready = asyncio.Event()
+        call = asyncio.create_task(box.exec(script, on_stdout=lambda _: ready.set()))
+        await ready.wait()
+        await box.exec("printf b >>/log; touch /go")
+        await call
+    for _ in range(2):
+        box = await box.recover(replay=True)
+        assert await box.read("/log") == b"ab"
+
+
+@pytest.mark.parametrize("again", ["echo other", "true"])
+async def test_a_replay_in_which_that_output_differs_or_never_comes_is_raised(yard, box, again, monkeypatch):
+    monkeypatch.setattr("forkyard._recovery._SLACK", 1)
+    async for _ in await box.start(f"if [ $(domainname) = {box.id} ]; then echo ready; else {again}; fi; sleep 1000"):
+        break
+    with pytest.raises(Diverged, match="another stdout"):
+        await box.recover(replay=True)
 
 
 @pytest.mark.parametrize("then", ["a read", "a call during the recovery"])

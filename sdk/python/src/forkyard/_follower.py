@@ -6,9 +6,10 @@ import asyncio
 import binascii
 import contextlib
 import time
+import zlib
 from typing import TYPE_CHECKING, Literal
 
-from ._history import EXEC, Ending, checksums
+from ._history import EXEC, Ending, Progress, checksums
 from ._transport import Stream
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
@@ -41,6 +42,8 @@ class Follower:
             self._request["snapshotLabels"] = command._sandbox._client._run_labels
         self._call = command._sandbox._history.begin(EXEC, self._target, request) if method == "Exec" else None
         self._had_ended = command._exit is not None
+        # One that only reads a job's output is not waiting for its end.
+        self._awaits_end = "background" not in request
         self._attempts, self._repeated = self._transport.attempts(), False
         self._events: Stream | None = None
         # Output that is gone when it first gets through is then no fault of the command's.
@@ -71,10 +74,23 @@ class Follower:
         if self._call:
             self._call.end(error)
         exit = error._exit if isinstance(error, ForkyardError) else command._exit
+        was_refused = self._call and self._call.error
         if exit is not None and not self._had_ended:
             outputs = None if any(command._skipped.values()) else checksums(*command._output.values())
             code, is_trusted = int(exit.get("code", 0)), not isinstance(error, Interrupted)
             command._sandbox._history.note_ending(Ending(command.id, command._generation, code, outputs, is_trusted))
+        elif exit is None and self._awaits_end and not isinstance(error, SandboxLost) and not was_refused:
+            self.note_progress(has_given_up=True)
+
+    def note_progress(self, has_given_up: bool = False) -> None:
+        command = self._command
+        if command._exit is not None:
+            return
+        given = zip(command._output.values(), command._given, strict=True)
+        command._given = tuple((len(output), zlib.crc32(output[length:], crc)) for output, (length, crc) in given)
+        seconds, is_unknown = time.monotonic() - command._made, has_given_up or any(command._skipped.values())
+        progress = Progress(command.id, command._generation, command._given, seconds, is_unknown)
+        command._sandbox._history.note_progress(progress)
 
     async def _leave(self) -> None:
         """Without this the host takes the caller for cut off, which is a fault, and keeps its turn in a shell."""
@@ -94,6 +110,7 @@ class Follower:
 
     async def advance(self, to_output: bool) -> Output | None:
         """Returns the next new output if asked to, and None at the end."""
+        self._awaits_end &= not to_output or self._call is not None
         with self._command._sandbox._open_call():
             return await self._advance(to_output)
 

@@ -10,7 +10,7 @@ import itertools
 import weakref
 import zlib
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, SandboxLost, Unavailable
@@ -78,6 +78,21 @@ class Ending:
     at: int = field(default_factory=_ticks.__next__)
 
 
+@dataclass(frozen=True, slots=True)
+class Progress:
+    """How far a caller had seen a command get, when it went on without waiting for its end."""
+
+    command: str
+    generation: int
+    #: The length and the checksum of what it had seen of each output.
+    outputs: tuple[tuple[int, int], ...] = ((0, 0), (0, 0))
+    #: How many seconds that had taken.
+    seconds: float = 0
+    #: Whether that does not tell how far it had got, as when the caller has cancelled a wait for its end.
+    is_unknown: bool = False
+    at: int = field(default_factory=_ticks.__next__)
+
+
 def checksums(*outputs: bytes | bytearray) -> tuple[tuple[int, int], ...]:
     return tuple((len(output), zlib.crc32(output)) for output in outputs)
 
@@ -87,9 +102,9 @@ class Losses:
     """What a saved state lacks."""
 
     calls: list[LostCall] = field(default_factory=list)
-    #: The calls to make again, in their order, and the endings to wait for.
+    #: The calls to make again, in their order, and what to wait for between them.
     replay: list[Call] = field(default_factory=list)
-    endings: list[Ending] = field(default_factory=list)
+    seen: list[Ending | Progress] = field(default_factory=list)
     #: Why a replay could not give the same state, if it could not.
     obstacle: str = ""
 
@@ -121,7 +136,9 @@ class History:
     def __init__(self, surplus: Surplus) -> None:
         self._surplus = surplus
         self._calls: deque[Call] = deque()
-        self._endings: deque[Ending] = deque()
+        self._seen: deque[Ending | Progress] = deque()
+        # By command, what has been seen since the last call began.
+        self._progress: dict[str, Progress] = {}
         self._bytes = 0
         # These numbers are of that generation.
         self._generation = self._latest = self._forgotten = 0
@@ -136,6 +153,8 @@ class History:
 
     def begin(self, method: str, target: Message, request: Message) -> Call:
         self._enter(target["generation"])
+        for command in [command for command in self._progress if command != target["key"]]:  # a repeat waits on
+            self._add_seen(self._progress.pop(command))
         call = Call(method, target["key"], request, target["generation"], self._latest)
         self._calls.append(call)
         self._bytes += call.size
@@ -150,8 +169,8 @@ class History:
         while self._calls and self._calls[0].began <= began:
             oldest = self._drop_oldest()
             self._forgotten = max(self._forgotten, oldest.number or oldest.after + 1)
-        while self._endings and self._endings[0].at < began:
-            self._endings.popleft()
+        while self._seen and self._seen[0].at < began:
+            self._seen.popleft()
 
     def note_answer(self, call: Call, answer: Message) -> None:
         call.generation = int(answer.get("generation", 0))
@@ -161,9 +180,20 @@ class History:
             self._latest = max(self._latest, call.number)
 
     def note_ending(self, ending: Ending) -> None:
-        self._endings.append(ending)
-        if len(self._endings) > _MOST_CALLS:
-            self._endings.popleft()
+        self._progress.pop(ending.command, None)
+        self._add_seen(ending)
+
+    def note_progress(self, progress: Progress) -> None:
+        before = self._progress.get(progress.command)
+        self._progress[progress.command] = (
+            replace(progress, is_unknown=True) if before and before.is_unknown else progress
+        )
+
+    def _add_seen(self, seen: Ending | Progress) -> None:
+        self._seen.append(seen)
+        if len(self._seen) > 2 * _MOST_CALLS:
+            at = self._seen.popleft().at
+            self.give_up_through(next((call.began for call in self._calls if call.began > at), at))
 
     def mark(self) -> int:
         """Returns the present moment, for `forget_before`."""
@@ -173,8 +203,9 @@ class History:
         """Is for a save that began after that mark."""
         while self._calls and 0 < self._calls[0].ended < mark:
             self._drop_oldest()
-        while self._endings and self._endings[0].at < mark:
-            self._endings.popleft()
+        while self._seen and self._seen[0].at < mark:
+            self._seen.popleft()
+        self._progress = {command: last for command, last in self._progress.items() if last.at > mark}
 
     def _drop_oldest(self) -> Call:
         self._bytes -= self._calls[0].size
@@ -205,12 +236,14 @@ class History:
                     obstacle = f"it is not known whether the caller has gone on from this call or repeats it: {call}"
         return left, obstacle
 
-    def losses(self, generation: int, saved: int) -> Losses:
-        """Compares it with a state that has the calls of that generation up to the number `saved`."""
+    def losses(self, generation: int, saved: int, running: set[str]) -> Losses:
+        """Compares it with a state that has that generation's calls up to the number `saved`, and those commands."""
         self._enter(generation)
-        found = Losses(endings=[ending for ending in self._endings if ending.generation == generation])
+        found = Losses()
         calls = [call for call in self._calls if call.generation in (0, generation)]
-        trusted = {ending.command for ending in found.endings if ending.is_trusted}
+        trusted = {
+            e.command for e in self._seen if isinstance(e, Ending) and e.is_trusted and e.generation == generation
+        }
         unanswered = {id(call) for call in calls if not call.is_answered and call.key not in trusted}
         left, found.obstacle = self._left(calls, unanswered)
         saved_began = max((call.began for call in calls if 0 < call.number <= saved), default=0)
@@ -234,9 +267,21 @@ class History:
                     found.obstacle = f"it is not known whether the saved state lacks this call: {call}"
             if not is_left:
                 found.replay.append(call)
-        found.endings = [ending for ending in found.endings if ending.command not in left]
+        self._add_waits(found, generation, (running | {call.key for call in found.replay}) - left, saved_began)
         if self._forgotten > saved:
             found.add_unknown("earlier calls, which were too many or too large to remember")
         elif (missing := max(numbers, default=saved) - saved - len(numbers) - unnumbered) > 0:
             found.add_unknown(f"{missing} calls or connections that this handle did not make")
         return found
+
+    def _add_waits(self, found: Losses, generation: int, commands: set[str], saved_began: int) -> None:
+        """Adds what the callers have seen of those commands. The saved state is from after that moment."""
+        latest = [replace(last, is_unknown=False) for last in self._progress.values()]  # no call has overtaken these
+        for seen in sorted([*self._seen, *latest], key=lambda seen: seen.at):
+            if seen.command not in commands or seen.generation not in (0, generation):
+                continue
+            if isinstance(seen, Ending) or (seen.at > saved_began and not seen.is_unknown):
+                found.seen.append(seen)
+            elif seen.at > saved_began:
+                name = next((str(call) for call in self._calls if call.key == seen.command), seen.command)
+                found.obstacle = f"it is not known how far this command had got when its caller went on: {name}"

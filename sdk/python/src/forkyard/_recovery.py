@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import sys
+import time
 from collections import deque
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
-from ._history import EXEC, Call, Ending, Losses, checksums
+from ._history import EXEC, Call, Ending, Losses, Progress, checksums
 from ._transport import new_key
 from ._wire import Message, duration, present
 from .command import AsyncCommand
@@ -20,6 +22,8 @@ if TYPE_CHECKING:
 QUEUE = 60.0
 #: A replay that meets a fault begins again in another sandbox, up to this many times in all.
 _REPLAYS = 3
+#: Output that a caller had seen after some seconds must come again within so many times that, and so many more.
+_SLOWEST, _SLACK = 4, 60.0
 #: These tell of the first run's own delays, or would save in the midst of a replay.
 _NOT_REPLAYED = ("snapshot", "heldUs", "delayedUs")
 
@@ -111,7 +115,7 @@ class Recovery:
             if losses.obstacle:
                 raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
             try:
-                await _Replay(heir, {command["command"] for command in listing.get("commands", ())}).run(losses)
+                await _Replay(heir).run(losses)
                 break
             except Diverged:
                 raise
@@ -120,7 +124,7 @@ class Recovery:
                     raise
                 spoilt = heir._recovery
                 heir = self.heir = await spoilt._replace(heir, replay, queue)
-                heir.lost_calls, listing = losses.calls, await heir._list_commands()
+                heir.lost_calls = losses.calls
                 if spoilt._digest != digest:  # it was saved in the midst of the replay
                     raise
         return heir
@@ -146,30 +150,30 @@ class Recovery:
 
 def _losses(old: AsyncSandbox, heir: AsyncSandbox, listing: Message) -> Losses:
     origin = listing.get("startedFrom", {})
-    losses = old._history.losses(old.generation, int(origin.get("count", 0)) if origin.get("sandbox") == old.id else 0)
+    saved = int(origin.get("count", 0)) if origin.get("sandbox") == old.id else 0
+    losses = old._history.losses(old.generation, saved, {command["command"] for command in listing.get("commands", ())})
     if origin.get("sandbox") == heir.id:  # it has been paused already
         losses.obstacle = "it is not known which calls the saved state has"
     return losses
 
 
 class _Replay:
-    """Begins the calls in the order in which they took effect, each after the endings that its caller had seen."""
+    """Begins the calls in the order in which they took effect, each after what its caller had seen of commands."""
 
-    def __init__(self, heir: AsyncSandbox, running: set[str]) -> None:
+    def __init__(self, heir: AsyncSandbox) -> None:
         self._heir = heir
-        self._known = running
         self._following: dict[str, tuple[AsyncCommand, asyncio.Task[Any]]] = {}
         self._names: dict[str, str] = {}
 
     async def run(self, losses: Losses) -> None:
-        endings = deque(losses.endings)
+        seen = deque(losses.seen)
         try:
             for call in losses.replay:
-                while endings and endings[0].at < call.began:
-                    await self._await(endings.popleft())
+                while seen and seen[0].at < call.began:
+                    await self._await(seen.popleft())
                 await self._make(call)
-            for ending in endings:
-                await self._await(ending)
+            for rest in seen:
+                await self._await(rest)
         finally:
             tasks = [task for _, task in self._following.values()]
             for task in tasks:
@@ -194,7 +198,6 @@ class _Replay:
 
     async def _start(self, call: Call, request: Message) -> None:
         command = AsyncCommand(self._heir, call.key)
-        self._known.add(call.key)
         self._names[call.key] = str(call)
         if "background" in request:
             await self._heir._start(request, call.key)
@@ -207,20 +210,46 @@ class _Replay:
             await task
         self._following[call.key] = command, task
 
-    async def _await(self, ending: Ending) -> None:
-        if ending.command not in self._known:  # it had ended before the save
-            return
-        command, task = self._following.pop(ending.command, (AsyncCommand(self._heir, ending.command), None))
+    async def _await(self, seen: Ending | Progress) -> None:
+        if seen.command not in self._following:
+            command = AsyncCommand(self._heir, seen.command)
+            self._following[seen.command] = command, asyncio.create_task(command.wait(on_stdout=_discard))
+        name = self._names.get(seen.command, f"command {seen.command}")
+        await (self._await_end(seen, name) if isinstance(seen, Ending) else self._await_output(seen, name))
+
+    async def _await_output(self, progress: Progress, name: str) -> None:
+        command, task = self._following[progress.command]
+        deadline = time.monotonic() + _SLOWEST * progress.seconds + _SLACK
+        for (stream, output), was in zip(command._output.items(), progress.outputs, strict=True):
+            while len(output) < was[0] and not task.done() and time.monotonic() < deadline:
+                await asyncio.wait([task], timeout=0.01)
+            if task.done() and isinstance(fault := task.exception(), Interrupted | SandboxLost | Unavailable):
+                raise fault
+            _compare(name, stream, output[: was[0]], was)
+        self._heir._history.note_progress(
+            replace(progress, generation=command._generation, at=self._heir._history.mark())
+        )
+
+    async def _await_end(self, ending: Ending, name: str) -> None:
+        command, task = self._following[ending.command]
         try:
-            await (task or command.wait())
+            await task
             exit = command._exit
         except ForkyardError as error:
             if isinstance(error, Interrupted) or (exit := error._exit) is None:
                 raise
         assert exit is not None
-        name, code = self._names.get(ending.command, f"command {ending.command}"), int(exit.get("code", 0))
-        if code != ending.code:
+        if (code := int(exit.get("code", 0))) != ending.code:
             raise Diverged(f"{name} ended with {ending.code}, and its replay with {code}")
         for (stream, output), was in zip(command._output.items(), ending.outputs or (), strict=False):
-            if (was,) != checksums(output):
-                raise Diverged(f"the replay of {name} has written another {stream}: {bytes(output[:200])!r}")
+            _compare(name, stream, output, was)
+        self._following.pop(ending.command)
+
+
+def _compare(name: str, stream: str, output: bytearray, was: tuple[int, int]) -> None:
+    if (was,) != checksums(output):
+        raise Diverged(f"the replay of {name} has written another {stream}: {bytes(output[:200])!r}")
+
+
+def _discard(_text: str) -> None:
+    """With a callback, a wait that is cancelled has only been reading."""

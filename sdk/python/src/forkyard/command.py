@@ -58,6 +58,8 @@ class AsyncCommand:
         # How much of each was gone before anybody asked for it.
         self._skipped = {"stdout": 0, "stderr": 0}
         self._exit: Message | None = None
+        # The length and the checksum of each, as far as callers have been given it before the end.
+        self._given: tuple[tuple[int, int], ...] = ((0, 0), (0, 0))
         # The state of its sandbox that it was first seen in. After a loss or a rollback it is another command.
         self._generation = 0
         self._made = time.monotonic()
@@ -270,4 +272,5 @@ class AsyncCommand:
     async def _follow(self, method: str, request: Message) -> AsyncGenerator[Output, None]:
         with Follower(self, method, request) as follower:
             while output := await follower.advance(to_output=True):
+                follower.note_progress()
                 yield output

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forkyard/forkyard/api"
+)
+
+// Output that a caller had seen after some time must come again within slowest times that, and slack.
+const slowest, slack = 4, time.Minute
+
+// A replayed is a command of a replay.
+type replayed struct {
+	name string
+	// done is nil unless it has been followed.
+	done           chan struct{}
+	stdout, stderr prefixes
+	result         *Result
+	err            error
+}
+
+// prefixes has the checksums of an output, and of those beginnings of it that callers had seen.
+type prefixes struct {
+	all checksum
+	// ahead has the lengths that are yet to be reached, in order.
+	ahead    []uint64
+	byLength map[uint64]*prefix
+}
+
+type prefix struct {
+	reached chan struct{}
+	sum     checksum
+}
+
+// expect comes before any Write.
+func (p *prefixes) expect(length uint64) {
+	if i, found := slices.BinarySearch(p.ahead, length); !found && length > 0 {
+		if p.byLength == nil {
+			p.byLength = map[uint64]*prefix{}
+		}
+		p.ahead, p.byLength[length] = slices.Insert(p.ahead, i, length), &prefix{reached: make(chan struct{})}
+	}
+}
+
+func (p *prefixes) Write(data []byte) (int, error) {
+	rest := data
+	for ; len(p.ahead) > 0 && p.ahead[0] <= p.all.length+uint64(len(rest)); p.ahead = p.ahead[1:] {
+		part := p.ahead[0] - p.all.length
+		p.all.add(rest[:part])
+		rest = rest[part:]
+		at := p.byLength[p.ahead[0]]
+		at.sum = p.all
+		close(at.reached)
+	}
+	p.all.add(rest)
+	return len(data), nil
+}
+
+// beginsWith waits until it is that long, or its command is done, or it is too late.
+func (p *prefixes) beginsWith(want checksum, done, late <-chan struct{}) bool {
+	if want.length == 0 {
+		return true
+	}
+	at := p.byLength[want.length]
+	select {
+	case <-at.reached:
+	case <-done:
+	case <-late:
+	}
+	return isClosed(at.reached) && at.sum == want
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// replay begins the calls in the order in which they took effect, each after what its caller had seen of commands.
+func replay(ctx context.Context, heir *Sandbox, lost *losses) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	commands, seen := map[string]*replayed{}, lost.seen
+	command := func(id string) *replayed {
+		if commands[id] == nil {
+			commands[id] = &replayed{name: "command " + id}
+		}
+		return commands[id]
+	}
+	awaitBefore := func(moment uint64) error {
+		for ; len(seen) > 0 && seen[0].at < moment; seen = seen[1:] {
+			if err := command(seen[0].command).compare(ctx, heir, seen[0]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, p := range seen {
+		command(p.command).stdout.expect(p.stdout.length)
+		command(p.command).stderr.expect(p.stderr.length)
+	}
+	for _, call := range lost.replay {
+		if err := awaitBefore(call.began); err != nil {
+			return err
+		}
+		var err error
+		if req, ok := call.req.(*api.ExecRequest); !ok {
+			err = heir.resend(ctx, &call)
+		} else if c := command(call.key); c.done == nil { // or else it is a repeat, and is being followed
+			c.name = call.String()
+			err = c.start(ctx, heir, req, call.key)
+		} else if call.failure != 0 {
+			continue
+		}
+		if isFault(err) {
+			return err
+		}
+		if api.KindOf(err) != call.failure {
+			return diverged("%v gave %v, and its replay %v", &call, call.failure, err)
+		}
+	}
+	return awaitBefore(^uint64(0))
+}
+
+func (s *Sandbox) resend(ctx context.Context, call *pastCall) error {
+	req := proto.Clone(call.req).(change)
+	if input, ok := req.(*api.InputRequest); ok {
+		input.HeldUs, input.DelayedUs = 0, 0
+		if len(input.Data) == 0 && !input.Close {
+			return nil
+		}
+	}
+	target := req.GetTarget()
+	target.Sandbox, target.Generation, target.Host = s.ID, s.Generation(), s.Host()
+	return call.send(ctx, s, req)
+}
+
+// start returns once the command has started, or has failed to.
+func (c *replayed) start(ctx context.Context, heir *Sandbox, req *api.ExecRequest, key string) error {
+	req = proto.CloneOf(req)
+	req.Snapshot, req.Replayed = false, true
+	if req.Background {
+		_, err := heir.execAs(ctx, req, key, Output{})
+		return err
+	}
+	started, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		c.result, c.err = heir.execAs(ctx, req, key, Output{Stdout: &c.stdout, Stderr: &c.stderr, Started: func(*api.Started) { close(started) }})
+	}()
+	select {
+	case <-started:
+	case <-done:
+		if c.result.Command == "" {
+			return c.err
+		}
+	}
+	c.done = done
+	return nil
+}
+
+// compare waits until the command has got as far as it had.
+func (c *replayed) compare(ctx context.Context, heir *Sandbox, was progress) error {
+	if c.done == nil {
+		c.done = make(chan struct{})
+		go func() {
+			defer close(c.done)
+			c.result, c.err = heir.attachStrictly(ctx, was.command, Output{Stdout: &c.stdout, Stderr: &c.stderr}, false)
+		}()
+	}
+	if !was.ended {
+		return c.compareSoFar(ctx, was)
+	}
+	<-c.done
+	switch exit := c.result.Exit; {
+	case exit == nil || isFault(c.err):
+		return c.err
+	case exit.Code != was.code:
+		return diverged("%s ended with %d, and its replay with %d", c.name, was.code, exit.Code)
+	case was.whole && (c.stdout.all != was.stdout || c.stderr.all != was.stderr):
+		return diverged("the replay of %s has written another output", c.name)
+	}
+	return nil
+}
+
+func (c *replayed) compareSoFar(ctx context.Context, was progress) error {
+	late, cancel := context.WithTimeout(context.WithoutCancel(ctx), slowest*was.until.Sub(was.from)+slack) // ctx ends the command's call
+	defer cancel()
+	if c.stdout.beginsWith(was.stdout, c.done, late.Done()) && c.stderr.beginsWith(was.stderr, c.done, late.Done()) {
+		return nil
+	}
+	if isClosed(c.done) && isFault(c.err) {
+		return c.err
+	}
+	return diverged("the replay of %s has not written what its caller had seen", c.name)
+}
