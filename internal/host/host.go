@@ -114,6 +114,8 @@ type Host struct {
 	witnesses witnesses
 	// salvaging is under way until the files of the last daemon are dealt with.
 	salvaging sync.WaitGroup
+	// succeeded is closed once their records say that they are being salvaged.
+	succeeded chan struct{}
 	term      term
 	// written is how much this incarnation has put in the store.
 	written atomic.Uint64
@@ -168,7 +170,7 @@ func run(ctx context.Context, config Config, given Given, open func(*Host) error
 		working: make(chan struct{}, 8+2*given.Cores),
 		saving:  make(chan struct{}, 2+given.Cores),
 		pausing: make(chan struct{}, 3+given.Cores/8),
-		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce),
+		alone:   make(chan struct{}, 1), fetching: make(chan struct{}, fetchesAtOnce), succeeded: make(chan struct{}),
 	}
 	h.stuck, h.loading = make(stuckStarts, stuckShare*cap(h.working)), make(chan struct{}, loadingAtOnce)
 	h.resuming, h.unstored = semaphore.NewWeighted(4*int64(cap(h.working))), semaphore.NewWeighted(mostUnstored)

@@ -117,6 +117,7 @@ func (h *Host) bequeathing(record *ledger.Sandbox) sandbox.Options {
 func (h *Host) inherit() {
 	left := h.takeBequests()
 	worthSaving, err := h.succeed(h.life, left)
+	close(h.succeeded)
 	if err != nil {
 		slog.Warn("cannot retire the last incarnation; a janitor will fence it", "error", err)
 		worthSaving = left // which releases them
@@ -284,6 +285,17 @@ func (h *Host) endSalvage(b bequest, salvage *api.Salvage, root snapshot.Root, u
 
 // takeSalvaged makes the salvaged files the saved state of a lost sandbox that is about to be claimed.
 func (h *Host) takeSalvaged(ctx context.Context, next *ledger.Sandbox) error {
+	if next.Failed == nil { // a janitor has fenced its host, whose next daemon may be this one
+		select {
+		case <-h.succeeded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if now, err := h.ledger.GetSandboxes(ctx, []string{next.ID}); err != nil || now[0] == nil || now[0].Rev != next.Rev {
+			return cmp.Or(err, errMoved)
+		}
+		return api.Errorf(api.Invalid, "its host went silent, and has salvaged nothing so far; if only its daemon has crashed, ask again once that is back; or give the files up and resume it without `salvaged`")
+	}
 	salvage := next.Failed.GetSalvage()
 	if by := salvage.GetBy(); by != "" {
 		if host, err := h.ledger.GetMember(ctx, ledger.IncarnationID(by)); err != nil || host.State != ledger.Fenced {

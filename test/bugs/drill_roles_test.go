@@ -53,8 +53,10 @@ func TestNoRoleOfADrillCallsAHostOfItsBackup(t *testing.T) {
 	records := must(ledger.Open(ctx, ledger.Config{Endpoints: s.etcd.Endpoints()}))(t)
 	defer records.Close()
 	s.end("gateway", syscall.SIGTERM)
+	s.end("janitor", syscall.SIGTERM) // which would suspect them, and nobody calls a suspect
+	var listed []ledger.IncarnationID
 	for _, name := range []string{"real1", "real2"} {
-		must(records.Register(ctx, ledger.Member{Name: name, Role: ledger.Host, Address: server.Listener.Addr().String(), Term: time.Hour}))(t)
+		listed = append(listed, must(records.Register(ctx, ledger.Member{Name: name, Role: ledger.Host, Address: server.Listener.Addr().String()}))(t).ID)
 	}
 	s.startGateway("gateway")
 	s.startHost("importer", "store")
@@ -70,5 +72,10 @@ func TestNoRoleOfADrillCallsAHostOfItsBackup(t *testing.T) {
 	_, _ = s.Yard.ListLogs(ctx, &api.ListRequest{})
 	for name := range calls.Range {
 		t.Errorf("a host of the backup was sent %v", name)
+	}
+	for _, id := range listed {
+		if state := must(records.GetMember(ctx, id))(t).State; state != ledger.Live {
+			t.Errorf("a host of the backup has become %v, so this test shows nothing", state)
+		}
 	}
 }

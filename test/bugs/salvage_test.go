@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
 	"github.com/forkyard/forkyard/internal/store/pack"
 	"github.com/forkyard/forkyard/test/clustertest"
@@ -40,5 +42,48 @@ func TestASalvageOutlastsACrashAndAShutdown(t *testing.T) {
 	must(c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, Salvaged: true, Queue: time.Minute}))(t)
 	if got := sh(t, box, "cat /f"); got != "latest" {
 		t.Errorf("it has %q", got)
+	}
+}
+
+// RK-3. The next daemon starts so slowly that a janitor fences its host first.
+func TestASalvageFollowsAFence(t *testing.T) {
+	t.Parallel()
+	for _, hosts := range []string{"1", "2"} {
+		t.Run(hosts+"Hosts", func(t *testing.T) {
+			t.Parallel()
+			c, ctx := clustertest.Start(t, "--hosts", hosts, "--host-memory", "1GiB", "--host-cache", "256MiB"), t.Context()
+			box := must(c.Create(ctx, "base", client.Options{Host: "host0"}))(t)
+			sh(t, box, "echo latest >/f")
+			resume := func() error {
+				_, err := c.Resume(ctx, client.Batch{Sandboxes: []*client.Sandbox{box}, Salvaged: true, Queue: time.Minute})
+				return err
+			}
+			warden := c.PID("host0")
+			check(t, syscall.Kill(warden, syscall.SIGSTOP))
+			defer syscall.Kill(warden, syscall.SIGCONT)
+			crash(t, c, "host0")
+			if _, err := box.Run(ctx, "true"); api.KindOf(err) != api.SandboxLost {
+				t.Fatalf("a command gives %v", err)
+			}
+			isEarly := func(err error) bool {
+				return api.KindOf(err) == api.Invalid && strings.Contains(err.Error(), "ask again")
+			}
+			if hosts == "2" {
+				if err := resume(); !isEarly(err) {
+					t.Errorf("before its host is back, another says %v", err)
+				}
+			}
+			check(t, syscall.Kill(warden, syscall.SIGCONT))
+			eventually(t, "it has its files", func() bool {
+				err := resume()
+				if err != nil && (hosts == "1" || !isEarly(err)) {
+					t.Fatal(err)
+				}
+				return err == nil
+			})
+			if got := sh(t, box, "cat /f"); got != "latest" {
+				t.Errorf("it has %q", got)
+			}
+		})
 	}
 }

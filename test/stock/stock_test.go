@@ -123,9 +123,8 @@ func TestALargeFileIsCloned(t *testing.T) {
 	equal(t, onGuest(t, "find -L /proc/"+server+"/fd -maxdepth 1 -size 9000000c | wc -l"), "2") // it has the original open, by number
 	equal(t, onGuest(t, "journalctl -u forkyard-host | grep 'could not be cloned' || true"), "")
 
-	// An emulated daemon takes longer to start than its lease lasts, and a janitor would give the sandbox up meanwhile.
-	onGuest(t, "systemctl kill -s STOP forkyard-janitor; kill -9 $(pgrep -f 'forkyard .*--part daemon$')")
-	defer onGuest(t, "systemctl kill -s CONT forkyard-janitor")
+	// An emulated daemon may take so long to start that a janitor fences the host first (RK-3).
+	onGuest(t, "kill -9 $(pgrep -f 'forkyard .*--part daemon$')")
 	_, err = children[0].Run(ctx, "sleep 100")
 	equal(t, api.KindOf(err).String(), api.SandboxLost.String())
 	_, err = yard.Resume(ctx, client.Batch{Sandboxes: children, Salvaged: true})
