@@ -23,6 +23,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,7 @@ type Client struct {
 	uncheckedKeys      bool
 	plainHTTP          bool
 	withoutRecovery    bool
+	replayIgnores      *regexp.Regexp
 	// abandoning counts the forks that are being undone or destroyed in the background.
 	abandoning atomic.Int32
 }

@@ -121,7 +121,7 @@ type tap struct {
 	to     io.Writer
 	kept   bytes.Buffer
 	offset uint64
-	sum    checksum
+	sum    sums
 }
 
 func (t *tap) write(p []byte) (err error) {
@@ -139,11 +139,12 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 	open func(stdout, stderr uint64, started *api.Started) (*execStream, error),
 ) (*Result, error) {
 	result, stdout, stderr := &Result{}, tap{to: out.Stdout}, tap{to: out.Stderr}
+	stdout.sum.ignored, stderr.sum.ignored = s.client.replayIgnores, s.client.replayIgnores
 	var started *api.Started
 	tries, cutByFault, background, bounded := 0, false, req.Background, false
 	began, skipped := time.Now(), false
 	seen := func(givenUp bool) progress {
-		return progress{command: command, generation: target.Generation, stdout: stdout.sum, stderr: stderr.sum, whole: !skipped, givenUp: givenUp, from: began}
+		return progress{command: command, generation: target.Generation, stdout: stdout.sum.exact, stderr: stderr.sum.exact, whole: !skipped, givenUp: givenUp, from: began}
 	}
 	pass := func(t *tap, p []byte) error {
 		if t.sum.add(p); t.to != nil { // before its caller can act on it
@@ -231,7 +232,7 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 		err = api.Verdict(result.Exit, api.FailureOf(err))
 	}
 	end := seen(false)
-	end.code = result.Exit.Code
+	end.code, end.stdout, end.stderr = result.Exit.Code, stdout.sum.final(), stderr.sum.final()
 	return result, s.history.end(call, &end, err)
 }
 

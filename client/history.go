@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -73,16 +72,6 @@ func (c *pastCall) command() string {
 		return req.GetCommand()
 	}
 	return ""
-}
-
-// A checksum stands for an output.
-type checksum struct {
-	length uint64
-	crc    uint32
-}
-
-func (c *checksum) add(p []byte) {
-	c.length, c.crc = c.length+uint64(len(p)), crc32.Update(c.crc, crc32.IEEETable, p)
 }
 
 // A progress is how far a caller has seen a command get.

@@ -25,7 +25,7 @@ type replayed struct {
 
 // prefixes has the checksums of an output, and of those beginnings of it that callers had seen.
 type prefixes struct {
-	all checksum
+	all sums
 	// ahead has the lengths that are yet to be reached, in order.
 	ahead    []uint64
 	byLength map[uint64]*prefix
@@ -48,12 +48,12 @@ func (p *prefixes) expect(length uint64) {
 
 func (p *prefixes) Write(data []byte) (int, error) {
 	rest := data
-	for ; len(p.ahead) > 0 && p.ahead[0] <= p.all.length+uint64(len(rest)); p.ahead = p.ahead[1:] {
-		part := p.ahead[0] - p.all.length
+	for ; len(p.ahead) > 0 && p.ahead[0] <= p.all.exact.length+uint64(len(rest)); p.ahead = p.ahead[1:] {
+		part := p.ahead[0] - p.all.exact.length
 		p.all.add(rest[:part])
 		rest = rest[part:]
 		at := p.byLength[p.ahead[0]]
-		at.sum = p.all
+		at.sum = p.all.exact
 		close(at.reached)
 	}
 	p.all.add(rest)
@@ -90,7 +90,8 @@ func replay(ctx context.Context, heir *Sandbox, lost *losses) error {
 	commands, seen := map[string]*replayed{}, lost.seen
 	command := func(id string) *replayed {
 		if commands[id] == nil {
-			commands[id] = &replayed{name: "command " + id}
+			output := prefixes{all: sums{ignored: heir.client.replayIgnores}}
+			commands[id] = &replayed{name: "command " + id, stdout: output, stderr: output}
 		}
 		return commands[id]
 	}
@@ -184,7 +185,7 @@ func (c *replayed) compare(ctx context.Context, heir *Sandbox, was progress) err
 		return c.err
 	case exit.Code != was.code:
 		return diverged("%s ended with %d, and its replay with %d", c.name, was.code, exit.Code)
-	case was.whole && (c.stdout.all != was.stdout || c.stderr.all != was.stderr):
+	case was.whole && (c.stdout.all.final() != was.stdout || c.stderr.all.final() != was.stderr):
 		return diverged("the replay of %s has written another output", c.name)
 	}
 	return nil

@@ -98,6 +98,19 @@ async def test_a_replay_that_differs_is_raised_and_leaves_nothing(yard, box, lab
     assert not await ids(yard, labels)
 
 
+@pytest.mark.parametrize("differs", ["the time", "a count"])
+async def test_a_replay_ignores_only_what_its_client_names(labels, differs):
+    async with forkyard.AsyncClient(replay_ignores=forkyard.TIMES_AND_ADDRESSES) as yard:
+        box = await yard.create("base", labels=labels)
+        first = "<Thing object at 0x7f12ab>\\n=== 1 failed, 4 passed in 9.98s ===="
+        again = f"<Thing object at 0x7e00cd>\\n== 1 failed, {5 - (differs == 'the time')} passed in 61.02s (0:01:01) =="
+        await box.exec(f"if [ $(domainname) = {box.id} ]; then printf '{first}'; else printf '{again}'; fi; exit 1")
+        (outcome,) = await asyncio.gather(box.recover(replay=True), return_exceptions=True)
+        assert isinstance(outcome, Diverged if differs == "a count" else forkyard.AsyncSandbox)
+    with pytest.raises(Invalid, match="regular expression"):
+        forkyard.AsyncClient(replay_ignores="(")
+
+
 async def test_a_replay_with_another_exit_code_is_raised(box):
     now = int((await box.exec("date +%s")).stdout)
     await box.snapshot()

@@ -1,5 +1,6 @@
 """Sandboxes for agent training that snapshot, pause, resume and fork in milliseconds."""
 
+from ._history import TIMES_AND_ADDRESSES
 from .client import AsyncClient
 from .command import AsyncCommand
 from .errors import (
@@ -59,6 +60,7 @@ from .types import (
 
 __all__ = [
     "GRADING_BOUND",
+    "TIMES_AND_ADDRESSES",
     "AlreadyExists",
     "AsyncClient",
     "AsyncCommand",

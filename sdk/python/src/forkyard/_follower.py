@@ -9,7 +9,7 @@ import time
 import zlib
 from typing import TYPE_CHECKING, Literal
 
-from ._history import EXEC, Ending, Progress, checksums
+from ._history import EXEC, Ending, Progress, checksum
 from ._transport import Stream
 from ._wire import Message
 from .errors import ForkyardError, Interrupted, LimitExceeded, Refused, SandboxLost, Unavailable
@@ -76,7 +76,8 @@ class Follower:
         exit = error._exit if isinstance(error, ForkyardError) else command._exit
         was_refused = self._call and self._call.error
         if exit is not None and not self._had_ended:
-            outputs = None if any(command._skipped.values()) else checksums(*command._output.values())
+            ignored, is_whole = self._transport.settings.replay_ignores, not any(command._skipped.values())
+            outputs = tuple(checksum(output, ignored) for output in command._output.values()) if is_whole else None
             code, is_trusted = int(exit.get("code", 0)), not isinstance(error, Interrupted)
             command._sandbox._history.note_ending(Ending(command.id, command._generation, code, outputs, is_trusted))
         elif exit is None and self._awaits_end and not isinstance(error, SandboxLost) and not was_refused:

@@ -7,13 +7,14 @@ obstacle, and a gap in the numbers shows a call from elsewhere. See journal/reco
 from __future__ import annotations
 
 import itertools
+import re
 import weakref
 import zlib
 from collections import deque
 from dataclasses import dataclass, field, replace
 
 from ._wire import Message
-from .errors import ForkyardError, Interrupted, SandboxLost, Unavailable
+from .errors import ForkyardError, Interrupted, Invalid, SandboxLost, Unavailable
 from .types import LostCall
 
 EXEC = "Guest/Exec"
@@ -28,6 +29,8 @@ _ALLOWANCE, _MOST_SURPLUS, _CALL_OVERHEAD = 64 << 10, 256 << 20, 1 << 10
 _PAYLOADS = ("data", "tar", "stdin", "script")
 #: These leave a call's outcome unknown, or not to be trusted.
 _FAULTS = (Interrupted, SandboxLost, Unavailable)
+#: What test runners print anew at each run: durations, the rules that pytest fits around one, and objects' addresses.
+TIMES_AND_ADDRESSES = r"\b\d+\.\d+ ?m?s\b( \(\d+:\d\d:\d\d\))?|^=+ | =+$| at 0x[0-9a-f]+"
 
 _ticks = itertools.count(1)
 
@@ -93,8 +96,17 @@ class Progress:
     at: int = field(default_factory=_ticks.__next__)
 
 
-def checksums(*outputs: bytes | bytearray) -> tuple[tuple[int, int], ...]:
-    return tuple((len(output), zlib.crc32(output)) for output in outputs)
+def compile_ignored(pattern: str | None) -> re.Pattern[bytes] | None:
+    try:
+        return re.compile(pattern.encode()) if pattern else None
+    except (re.error, AttributeError) as error:
+        raise Invalid(f"replay_ignores is not the text of a regular expression: {error}") from error
+
+
+def checksum(output: bytes | bytearray, ignored: re.Pattern[bytes] | None = None) -> tuple[int, int]:
+    if ignored:
+        output = b"\n".join(ignored.sub(b"", line) for line in output.split(b"\n"))
+    return len(output), zlib.crc32(output)
 
 
 @dataclass

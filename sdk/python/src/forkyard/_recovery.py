@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import re
 import sys
 import time
 from collections import deque
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
-from ._history import EXEC, Call, Ending, Losses, Progress, checksums
+from ._history import EXEC, Call, Ending, Losses, Progress, checksum
 from ._transport import new_key
 from ._wire import Message, duration, present
 from .command import AsyncCommand
@@ -242,12 +243,14 @@ class _Replay:
         if (code := int(exit.get("code", 0))) != ending.code:
             raise Diverged(f"{name} ended with {ending.code}, and its replay with {code}")
         for (stream, output), was in zip(command._output.items(), ending.outputs or (), strict=False):
-            _compare(name, stream, output, was)
+            _compare(name, stream, output, was, self._heir._transport.settings.replay_ignores)
         self._following.pop(ending.command)
 
 
-def _compare(name: str, stream: str, output: bytearray, was: tuple[int, int]) -> None:
-    if (was,) != checksums(output):
+def _compare(
+    name: str, stream: str, output: bytearray, was: tuple[int, int], ignored: re.Pattern[bytes] | None = None
+) -> None:
+    if was != checksum(output, ignored):
         raise Diverged(f"the replay of {name} has written another {stream}: {bytes(output[:200])!r}")
 
 

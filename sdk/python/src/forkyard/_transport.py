@@ -10,6 +10,7 @@ import json
 import math
 import os
 import random
+import re
 import socket
 import ssl
 import struct
@@ -124,6 +125,7 @@ class Settings:
     plain_http: bool
     patience: float | None
     max_connections: int
+    replay_ignores: re.Pattern[bytes] | None = None
 
 
 class Delays:

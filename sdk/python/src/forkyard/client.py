@@ -15,7 +15,7 @@ from typing import IO, Any
 from . import _compose, _copy, _wire
 from ._compose import ComposeFiles
 from ._grading import clean_up
-from ._history import Surplus
+from ._history import Surplus, compile_ignored
 from ._keys import derived_key, key_or_new
 from ._shared import shared_transport
 from ._transport import VERY_SLOW, Settings, Transport, new_key, warn
@@ -44,6 +44,9 @@ class AsyncClient(Uncopied):
 
     The key is not sent to an `http://` URL beyond this machine, unless `plain_http` or FORKYARD_PLAIN_HTTP=1 says so.
 
+    A replay by `recover` compares the output of commands that have ended without what the regular expression
+    `replay_ignores`, or FORKYARD_REPLAY_IGNORES, matches in each line. TIMES_AND_ADDRESSES suits test runners.
+
     Leaving `async with` closes the connections, and leaves sandboxes as they are.
 
     A client and its handles can be pickled, without the key. Where they are loaded they use that of a client of
@@ -60,11 +63,17 @@ class AsyncClient(Uncopied):
         plain_http: bool = False,
         patience: float | None = None,
         max_connections: int = 8192,
+        # Off, as only a trainer knows which differences are harmless. It lets rollouts that have run their tests be
+        # replayed, and costs a search of all output. Turn it on if you use `recover`. See journal/recover.md.
+        replay_ignores: str | None = None,
     ) -> None:
         url = url or os.environ.get("FORKYARD_URL", "")
         api_key = os.environ.get("FORKYARD_API_KEY", "") if api_key is None else api_key
         plain_http = plain_http or os.environ.get("FORKYARD_PLAIN_HTTP") == "1"
-        settings = Settings(url, ca or os.environ.get("FORKYARD_CA"), plain_http, patience, max_connections)
+        ignored = compile_ignored(
+            os.environ.get("FORKYARD_REPLAY_IGNORES") if replay_ignores is None else replay_ignores
+        )
+        settings = Settings(url, ca or os.environ.get("FORKYARD_CA"), plain_http, patience, max_connections, ignored)
         self._use(Transport(settings, api_key))
 
     def _use(self, transport: Transport) -> None:

@@ -269,9 +269,16 @@ class Client(_Twin[AsyncClient]):
         plain_http: bool = False,
         patience: float | None = None,
         max_connections: int = 8192,
+        replay_ignores: str | None = None,
     ) -> None:
         self._inner = AsyncClient(
-            url, api_key, ca=ca, plain_http=plain_http, patience=patience, max_connections=max_connections
+            url,
+            api_key,
+            ca=ca,
+            plain_http=plain_http,
+            patience=patience,
+            max_connections=max_connections,
+            replay_ignores=replay_ignores,
         )
         weakref.finalize(self, _abandon, self._inner, os.getpid())
 
