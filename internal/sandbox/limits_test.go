@@ -19,6 +19,7 @@ var limitTests = map[string]func(*testing.T, *yard){
 	"AllowanceEndsWithTheCopies":  testAllowanceEndsWithTheCopies,
 	"LimitCountsAllMemory":        testMemoryLimitCountsAllMemory,
 	"WorkersOwnPagesCount":        testWorkersOwnPagesCount,
+	"TwoPoolsCount":               testTwoPoolsOfOneParentCount,
 	"AParentsHeapCounts":          testAParentsHeapCountsBesideItsWorkers,
 	"LimitSparesThoseWithinIt":    testMemoryLimitKillsNobodyWithinIt,
 	"OverrunEndsWholeSandboxes":   testOverrun,

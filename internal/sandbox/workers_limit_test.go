@@ -68,3 +68,31 @@ func testAParentsHeapCountsBesideItsWorkers(t *testing.T, y *yard) {
 		})
 	}
 }
+
+// US-7. The parent overwrites its heap and forks more workers, twice, which makes three copies that are each shared.
+func testTwoPoolsOfOneParentCount(t *testing.T, y *yard) {
+	const grow = `ask("own.append(b'x' * (6 << 20))")`
+	const another = `for at in range(0, len(shared), 4096): shared[at:at + 4096] = os.urandom(4096)
+for _ in range(2):
+    ours, theirs = multiprocessing.Pipe()
+    if os.fork() == 0: work(theirs)
+    theirs.close(); pipes.append(ours)`
+	for name, interlude := range interludes {
+		t.Run(name, func(t *testing.T) {
+			b := y.create(t, &api.Spec{Limits: &api.Limits{MemoryMb: 168}})
+			b.sh("mkfifo /in /out")
+			b.must(&api.ExecRequest{Target: key("python"), Script: workerPool, Background: true})
+			// The copies take 72 MiB. With the interpreters, 48 more fit. Another 48 do only if the copies count as one.
+			for _, step := range []string{another, another, "", grow} {
+				if step == "" {
+					b = interlude(b, y)
+					continue
+				}
+				b.tell(step)
+				equal(t, b.sh("cat /out"), "all live\n")
+			}
+			b.tell(grow + `; [(ask("pass"), time.sleep(0.1)) for _ in range(200)]`)
+			equal(t, b.sh("timeout 60 cat /out"), "killed\n")
+		})
+	}
+}

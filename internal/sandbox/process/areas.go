@@ -229,7 +229,7 @@ type survey struct {
 	private, dirty pages
 	paged          *pager.Stopped // nil if it has no such memory
 	present        uint64         // see presentBytes
-	versions       []pager.Version
+	versioned      *versioned
 }
 
 // survey may run for several processes at once.
@@ -255,7 +255,7 @@ func (c *capture) survey(space *addressSpace) (s survey, err error) {
 		s.present, err = presentBytes(space.pid)
 	}
 	if err == nil && c.count != nil && c.sandbox.level >= level.Four {
-		s.versions, err = findVersions(space, s)
+		s.versioned, err = findVersions(space, s)
 	}
 	return s, err
 }
@@ -288,13 +288,13 @@ func (c *capture) saveMemory(spaces map[*frozenProcess]*addressSpace) error {
 			}
 		}
 	}
-	return nil
+	return c.count.saveVersions()
 }
 
 func (c *capture) saveContents(space, parent *addressSpace, s survey) error {
 	if c.count != nil {
 		c.count.addPresent(s.present, space.paged, s.paged)
-		space.saveVersions(s.versions)
+		c.count.addVersions(s.versioned)
 	}
 	view, err := c.viewPaged(space, s)
 	if err != nil {

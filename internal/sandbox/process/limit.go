@@ -116,7 +116,8 @@ func (s *Sandbox) countAbsent() (bytes uint64, victim int) {
 
 // A memoryCount adds up the memory of stopped processes.
 type memoryCount struct {
-	held heldCount
+	held      heldCount
+	processes []*versioned
 	// copied is the part of present that is copies of those.
 	present, copied uint64
 }

@@ -9,10 +9,11 @@ import (
 
 // Forked processes have their memory at the same addresses, whether they share it or not, and the pager does not know which.
 // The kernel does while the pages are present. So an offload or a capture gives a new version to the pages that a process has
-// written and has to itself, and a child inherits its parent's versions. Any other page has the version zero.
+// written and has to itself, and a child inherits its parent's versions. Any other page has the version zero,
+// unless a capture has found that a group of processes has it to itself (pools.go).
 // The memory limit counts a page that the pager has once for each version at its address.
 //
-// Two processes that share a page never differ in its version, since a version changes only while the page is not shared.
+// Two processes that share a page never differ in its version, since a version changes only for all that have the page.
 // See journal/bugs/workers-pass-the-limit.md.
 
 // movedPages are some of a process's pages, by how far mremap has moved them.
@@ -61,7 +62,7 @@ func withVersion(old []pager.Version, id uint64, changed pages) (all []pager.Ver
 }
 
 // findVersions returns those of a process that is being captured, by the addresses that its pages have now.
-func findVersions(space *addressSpace, s survey) (found []pager.Version, err error) {
+func findVersions(space *addressSpace, s survey) (*versioned, error) {
 	present := s.private
 	if s.paged != nil {
 		present = present.union(s.paged.Private())
@@ -70,20 +71,24 @@ func findVersions(space *addressSpace, s survey) (found []pager.Version, err err
 	if err != nil {
 		return nil, err
 	}
-	id := rand.Uint64()
+	var found []pager.Version
+	id, own := rand.Uint64(), s.private
 	if s.paged != nil {
 		// The capture may hand pages to the pager too.
 		noteOwn(space.paged, s.paged, shared)
 		held, _ := s.paged.Held()
 		written := s.paged.Written()
 		written[0] = s.private.union(written[0]) // a relative may have paged what this process has not
+		for _, some := range written {
+			own = own.union(some)
+		}
 		var versions []pager.Version
 		versions, id = space.paged.Versions()
 		for _, v := range versions {
 			found = append(found, pager.Version{ID: v.ID, Pages: movedPages(held).at(v.Pages).union(movedPages(written).at(v.Pages))})
 		}
 	}
-	return withVersion(found, id, s.private.minus(shared)), nil
+	return &versioned{space, withVersion(found, id, s.private.minus(shared)), shared, own.intersect(shared)}, nil
 }
 
 func (space *addressSpace) saveVersions(versions []pager.Version) {
