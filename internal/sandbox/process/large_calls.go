@@ -40,6 +40,11 @@ func (n *notice) writes() bool { return n.nr == unix.SYS_WRITE || n.nr == unix.S
 
 func (n *notice) isLargeCall() bool { return (n.reads() || n.writes()) && n.args[2] >= leastLargeCall }
 
+// isAnnouncement is true of the call by which a stub says that a readv or a writev of that length comes next.
+func (n *notice) isAnnouncement() bool {
+	return (n.nr == unix.SYS_PREAD64 || n.nr == unix.SYS_PWRITE64) && n.args[1] == stubs.Announcing && n.args[3] == stubs.Announcing
+}
+
 // measure gives nothing for pipes, sockets and devices, whose calls a freeze interrupts.
 func (n *notice) measure() (call LargeCall) {
 	tid, fd := int(n.tid), int32(n.args[0])
@@ -50,11 +55,14 @@ func (n *notice) measure() (call LargeCall) {
 		return call
 	}
 	info, _ := tracee.ReadFields(tid, fmt.Sprint("fdinfo/", fd)) // without it, all of the file counts
-	offset := n.args[3]
-	if n.nr == unix.SYS_READ || n.nr == unix.SYS_WRITE {
+	buffer, offset := n.args[1], n.args[3]
+	if n.isAnnouncement() {
+		buffer = 0
+	}
+	if n.nr == unix.SYS_READ || n.nr == unix.SYS_WRITE || n.isAnnouncement() {
 		offset = info.Uint("pos", 10)
 	}
-	if n.willFail(info.Uint("flags", 8), offset) {
+	if n.willFail(info.Uint("flags", 8), buffer, offset) {
 		return call
 	}
 	call.Bytes = min(n.args[2], longestTransfer)
@@ -62,8 +70,8 @@ func (n *notice) measure() (call LargeCall) {
 		call.OfDisk = fs.Type == unix.OVERLAYFS_SUPER_MAGIC
 		return call
 	}
-	if call.Bytes = min(call.Bytes, less(uint64(st.Size), offset)); call.Bytes >= leastLargeCall {
-		start := roundUp(n.args[1])
+	if call.Bytes = min(call.Bytes, less(uint64(st.Size), offset)); call.Bytes >= leastLargeCall && buffer != 0 {
+		start := roundUp(buffer)
 		has, _ := pager.PrivatePages(tid, []span{{Start: start, End: start + roundUp(call.Bytes)}}) // or else all of the buffer counts
 		call.Bytes = less(call.Bytes, pages(has).bytes())
 	}
@@ -71,10 +79,10 @@ func (n *notice) measure() (call LargeCall) {
 }
 
 // willFail is true of the calls that the kernel refuses without counting them.
-func (n *notice) willFail(flags, offset uint64) bool {
+func (n *notice) willFail(flags, buffer, offset uint64) bool {
 	mode := flags & unix.O_ACCMODE
 	allowed := mode == unix.O_RDWR || n.reads() && mode == unix.O_RDONLY || n.writes() && mode == unix.O_WRONLY
-	return !allowed || flags&unix.O_PATH != 0 || n.args[2] > less(tracee.UserTop, n.args[1]) || int64(offset|(offset+n.args[2])) < 0
+	return !allowed || flags&unix.O_PATH != 0 || n.args[2] > less(tracee.UserTop, buffer) || int64(offset|(offset+n.args[2])) < 0
 }
 
 func (s *Sandbox) answerLargeCall(n *notice) {
@@ -119,5 +127,6 @@ func (n *notice) transfersEnded() uint64 {
 
 func (n *notice) hasEnded(before uint64) bool {
 	o := observe(int(n.tid))
-	return n.transfersEnded() != before || hasExited(int(n.tid)) || o.blocked && (o.call.nr != int(n.nr) || o.call.args != n.args)
+	isAnnounced := n.isAnnouncement() && (o.call.nr == unix.SYS_READV || o.call.nr == unix.SYS_WRITEV)
+	return n.transfersEnded() != before || hasExited(int(n.tid)) || o.blocked && !isAnnounced && (o.call.nr != int(n.nr) || o.call.args != n.args)
 }

@@ -64,7 +64,7 @@ func TestTheStubsOfLevelTwoKeepTheirBytes(t *testing.T) {
 
 // No capture or restore depends on these bytes. But every program runs them, so a change must be meant.
 func TestTheRoutinesForTextKeepTheirBytes(t *testing.T) {
-	if got, want := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%x", textRoutines))), "790786107d606797"; got != want {
+	if got, want := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%x", textRoutines))), "b764161f8e52af1a"; got != want {
 		t.Errorf("their %d bytes have the hash %s, not %s", len(textRoutines.code), got, want)
 	}
 }

@@ -51,7 +51,7 @@ func Redirect(process Process, code []Code, disk Disk) ([]*Page, *Obstacle, erro
 	for _, c := range code {
 		why := c.Obstacle
 		for _, site := range c.sitesWithin() {
-			if site.handlesErrors() {
+			if site.handlesErrors() || site.announces() {
 				continue
 			}
 			if sites++; sites > maxProcessSites {

@@ -62,6 +62,7 @@ func Search(ctx context.Context, file io.ReaderAt, size int64, budget *Budget) (
 			return nil, err
 		}
 	}
+	s.addVectorSites()
 	s.found.dropOverlaps()
 	if err := s.spareData(ctx); err != nil {
 		return nil, err
@@ -133,6 +134,7 @@ type search struct {
 	cancellable uint64
 	relocated   []uint64 // see textRelocations
 	carried     []extent // the ELF files within the text
+	vectors     []*Site  // see addVectorSites
 	cramped     []uint64 // the calls that may be stat, and leave no room for a jump
 }
 

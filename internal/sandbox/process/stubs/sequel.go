@@ -26,6 +26,9 @@ func (s *search) considerForLater(l *listing, call int, numbers []uint32) {
 	if len(numbers) == 1 && slices.Contains(transfers, numbers[0]) {
 		s.addLater(l.errorHandlerOf(call, &Sequel{CallOffset: l.start + uint64(l.all[call].at), Number: numbers[0]}))
 	}
+	if len(numbers) == 1 && isVectorCall(numbers[0]) {
+		s.considerVector(l, call)
+	}
 	if !slices.ContainsFunc(numbers, isForSecond) {
 		return
 	}
@@ -57,18 +60,29 @@ func (s *search) addLater(site *Site) {
 
 // sequelOf returns nil unless enough of the instructions after a call can move, and only that call leads to them.
 func (l *listing) sequelOf(call int, sequel *Sequel) *Site {
-	start := l.all[call].end()
+	if call+1 == len(l.all) {
+		return nil
+	}
+	site := l.siteFrom(call+1, sequel)
+	if site != nil {
+		site.Calls = l.sparesStack(call)
+	}
+	return site
+}
+
+func (l *listing) siteFrom(first int, sequel *Sequel) *Site {
+	start := l.all[first].at
 	end := start
-	for i := call + 1; end-start < jumpLength; i++ {
+	for i := first; end-start < jumpLength; i++ {
 		if i == len(l.all) || l.jumpsTo[end] != nil {
 			return nil
 		}
-		if in := &l.all[i]; i == call+1 && (!in.movable || in.isPadding()) || i > call+1 && !l.canFollowInStub(i) {
+		if in := &l.all[i]; i == first && (!in.movable || in.isPadding()) || i > first && !l.canFollowInStub(i) {
 			return nil
 		}
 		end = l.all[i].end()
 	}
-	return &Site{Offset: l.start + uint64(start), Code: bytes.Clone(l.code[start:end]), Replaced: uint32(end - start), Sequel: sequel, Calls: l.sparesStack(call)}
+	return &Site{Offset: l.start + uint64(start), Code: bytes.Clone(l.code[start:end]), Replaced: uint32(end - start), Sequel: sequel}
 }
 
 // dropOverlaps sorts the later sites. The others come first, as saved processes have them redirected already.
@@ -116,7 +130,11 @@ func (a *assembler) sequelStub(site *Site, original uint64, page *Page) (*stub, 
 	} else {
 		a.emit(le.AppendUint32([]byte{0xb9}, site.Sequel.Number)...) // mov ecx, number
 	}
-	a.callRoutine(page.Address + page.routines().sequel)
+	if site.announces() {
+		a.callRoutine(page.Address + announceAt)
+	} else {
+		a.callRoutine(page.Address + page.routines().sequel)
+	}
 	s := &stub{movedCall: a.here()}
 	if err := a.emitCopy(site.Code, original); err != nil {
 		return nil, err

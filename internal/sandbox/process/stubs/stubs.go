@@ -13,7 +13,7 @@
 // There are two editions (edition.go). The second also repeats the calls that a copy-up has failed with EINTR, and counts
 // a child's earlier time in what a wait reports. A program gets it as it starts, before it has seen any number, and is then
 // shown constant ones, so that all processes of all generations agree. So does the text of /proc (text.go).
-// Such a program also repeats large reads and writes (large_calls.go).
+// Such a program also repeats large reads and writes (large_calls.go), and announces large vectors (vectors.go).
 //
 // Search finds the sites of an ELF file. Redirect installs the stubs in a stopped process, and a Template in one that starts. A restore then writes
 // Header at the start of each Page, and nowhere else but in the vDSO.
@@ -54,7 +54,7 @@ func (site *Site) isSpared() bool { return site.Calls&spared != 0 }
 // currentSearch is the Findings.Edition of a search that has looked for both editions' sites, and has spared some.
 const currentSearch = uint32(Second) + 1
 
-// IsCurrent reports whether a new search would find the same.
+// IsCurrent reports whether a new search would find the same, but for the sites in vectors.go, which a program can do without.
 func (f *Findings) IsCurrent() bool { return f.GetEdition() >= currentSearch }
 
 // A translatedCall is a system call whose answer a stub may change.

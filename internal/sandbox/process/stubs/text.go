@@ -13,10 +13,12 @@ import (
 
 // textRoutines follow the others in a Template's pages, whose stubs call these in their place. They pass on most calls.
 // Neither a capture nor a restore knows of them.
-var textRoutines = func() (r sharedRoutines) {
+var textRoutines, announceAt = func() (r sharedRoutines, announce uint64) {
 	a := &assembler{address: uint64(Second.headerSize() + len(routines.code))}
 	large := a.here()
 	a.largeCallRoutine()
+	announce = a.here()
+	a.announcingRoutine()
 	r.sequel = a.here()
 	a.emit(0x48, 0x83, 0xf8, 0xfc) // cmp rax, -EINTR
 	uninterrupted := a.skip(shortIfNotEqual)
@@ -25,17 +27,18 @@ var textRoutines = func() (r sharedRoutines) {
 	a.textSequel()
 	r.dispatch = a.here()
 	a.emit(0x89, 0xc1) // mov ecx, eax
+	a.emitRelative(announce, callOpcode)
 	a.returnIfLarge(large)
 	a.textDispatch(r.sequel)
 	// These keep the flags and step back over the red zone themselves, which makes each stub shorter.
-	for _, entry := range []*uint64{&r.sequel, &r.dispatch} {
+	for _, entry := range []*uint64{&r.sequel, &r.dispatch, &announce} {
 		inner := *entry
 		*entry = a.here()
 		a.callKeepingFlags(inner)
 		a.emit(0xc2, 0x80, 0) // ret 128
 	}
 	r.code = a.code
-	return r
+	return r, announce
 }()
 
 func (p *Page) routines() *sharedRoutines {

@@ -16,6 +16,7 @@ CALLS = r"""
 #include <signal.h>
 #include <stdio.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 #define N (17 << 20)
 char buffer[N];
@@ -35,6 +36,13 @@ void calls() {
     TRY(write(null, buffer, N), N)
     TRY(read(empty[0], buffer, N), -EAGAIN)
     TRY(read(-1, buffer, N), -EBADF)
+    struct iovec parts[] = {{buffer, 1}, {buffer + 1, N - 1}};
+    TRY((lseek(file, 1, SEEK_SET), readv(file, parts, 2)), 4)
+    TRY(writev(null, parts, 2), N)
+    TRY(syscall(SYS_writev, null, parts, 2), N)
+    TRY(writev(null, parts, 0), 0)
+    TRY(writev(null, (void *)4096, 2), -EFAULT)
+    TRY(readv(blocking[0], parts, 2), -EINTR)
     TRY(read(blocking[0], buffer, N), -EINTR)
     TRY(read(blocking[0], buffer, 1), -EINTR)
     TRY(syscall(SYS_read, blocking[0], buffer, N), -EINTR)

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import subprocess
 import time
 from pathlib import Path
 
@@ -47,6 +48,55 @@ def test_siblings_that_each_read_a_large_file_in_one_call_take_turns(cluster, re
         snapshot = box.snapshot()
     load = f"import mmap, os, time; file = open('/data', 'rb'); {read}; time.sleep(2)"
     expect_no_loss(snapshot.fork(16, queue=60), ["python3", "-c", load])
+
+
+STDIO = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    size_t size = atoi(words[3]) << 20;
+    char *data = calloc(size, 1);
+    FILE *file = fopen(words[2], words[1]);
+    size_t moved = *words[1] == 'r' ? fread(data, 1, size, file) : fwrite(data, 1, size, file);
+    sleep(2);
+    return moved != size;
+}
+"""
+#: As libstdc++ does, and in a program with threads.
+VECTORS = r"""
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <sys/uio.h>
+#include <unistd.h>
+void *nothing(void *unused) { return 0; }
+int main(int count, char **words) {
+    size_t size = atoi(words[3]) << 20;
+    pthread_t thread;
+    pthread_create(&thread, 0, nothing, 0);
+    struct iovec parts[] = {{calloc(9, 1), 9}, {calloc(size, 1), size - 9}};
+    size_t moved = (*words[1] == 'r' ? readv : writev)(open(words[2], *words[1] == 'r' ? 0 : O_WRONLY | O_CREAT, 0666), parts, 2);
+    sleep(2);
+    return moved != size;
+}
+"""
+
+
+@pytest.mark.parametrize(("call", "library"), [("readv", "musl"), ("writev", "glibc")])
+def test_siblings_that_each_move_a_large_vector_take_turns(cluster, tmp_path, call, library):
+    """LD-4, LD-5"""
+    compiler, source = ("musl-gcc -static", STDIO) if library == "musl" else ("gcc -pthread", VECTORS)
+    subprocess.run(f"{compiler} -w -O1 -o move -xc -", shell=True, input=source, text=True, cwd=tmp_path, check=True)
+    if call == "writev":
+        cluster.volume("hosts", 4096)
+    with (cluster.start() if call == "readv" else cluster.start(memory="3GiB")).create("base", memory_mb=1024) as box:
+        box.write("/move", (tmp_path / "move").read_bytes(), mode=0o755)
+        box.exec(f"yes | head -c {300 * (call == 'readv')}M >/data")
+        assert box.exec("/move w /out 20 && /move r /out 20 && rm /out").exit_code == 0
+        snapshot = box.snapshot()
+    script = "/move r /data 300" if call == "readv" else "/move w /out 400; sync; rm /out"
+    expect_no_loss(snapshot.fork(16, queue=60), script)
 
 
 def test_failed_large_reads_hold_up_no_neighbour(cluster):
