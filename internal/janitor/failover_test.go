@@ -187,6 +187,39 @@ func TestAHiccupDelaysFailoverOnlyForAsLongAsItLasts(t *testing.T) {
 }
 
 // The janitor is the first to find that there is room again.
+// A long lease has run out by the end of such a time, so a suspect would be fenced before it could renew.
+func TestAnEtcdThatOnlyReadsLosesNoLoneHostWithALongLease(t *testing.T) {
+	runFleet(t, 0, func(t *testing.T, f *fleet) {
+		f.hosts = append(f.hosts, must(f.truth.Register(t.Context(), ledger.Member{Name: "a", Role: ledger.Host, Term: ledger.DefaultLease})))
+		time.Sleep(time.Second)
+		f.links[0].full.Store(true)
+		time.Sleep(time.Minute)
+		f.links[0].full.Store(false)
+		time.Sleep(10 * time.Second)
+		if state := f.state(0); state != ledger.Live {
+			t.Errorf("it is %v", state)
+		}
+	})
+}
+
+func TestAHostWhoseSuccessorRenewsIsNotSpared(t *testing.T) {
+	runFleet(t, 3, func(t *testing.T, f *fleet) {
+		f.cut(true, 0, 1, 2)
+		time.Sleep(time.Minute)
+		f.cut(false, 2)
+		time.Sleep(6 * time.Second)
+		next := must(f.truth.Register(t.Context(), ledger.Member{Name: "a", Role: ledger.Host}))
+		go func() {
+			for t.Context().Err() == nil && f.truth.Renew(t.Context(), next, nil) == nil {
+				time.Sleep(ledger.RenewInterval)
+			}
+		}()
+		if took := f.until(0, ledger.Fenced); took > 10*time.Second || f.state(1) != ledger.Live {
+			t.Errorf("it is fenced after %v, and another is %v", took, f.state(1))
+		}
+	})
+}
+
 func TestAnEtcdThatOnlyReadsLosesNoHost(t *testing.T) {
 	for _, hosts := range []int{1, 3} {
 		runFleet(t, hosts, func(t *testing.T, f *fleet) {
