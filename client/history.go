@@ -144,10 +144,8 @@ func (h *history) add(c *pastCall) int {
 		return 0
 	}
 	h.enter(c.generation)
-	for command, p := range h.recent {
-		if command != c.key { // a repeat waits on
-			h.addSeen(p)
-		}
+	for _, p := range h.recent {
+		h.addSeen(p)
 	}
 	c.after, c.began, c.start = h.latest, h.tick(), time.Now()
 	h.calls, h.bytes = append(h.calls, c), h.bytes+c.bytes

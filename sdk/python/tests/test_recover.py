@@ -205,7 +205,7 @@ async def test_no_call_overtakes_a_command_whose_caller_gave_up(yard, box, what,
     assert isinstance(outcome, Diverged) and "how far" in str(outcome)
 
 
-@pytest.mark.parametrize("then", ["a wait", "a repeat", "a snapshot"])
+@pytest.mark.parametrize("then", ["a wait", "a snapshot"])
 async def test_a_cancelled_call_is_no_obstacle_once_it_is_settled(box, then):
     begun, script = asyncio.Event(), "printf a >>/log; echo; sleep 1"
     call = asyncio.create_task(box.exec(script, key="first", on_stdout=lambda _: begun.set()))
@@ -214,7 +214,7 @@ async def test_a_cancelled_call_is_no_obstacle_once_it_is_settled(box, then):
     if then == "a snapshot":
         await (await box.snapshot()).delete()
     else:
-        await (box.command("first").wait() if then == "a wait" else box.exec(script, key="first"))
+        await box.command("first").wait()
     await box.exec("printf b >>/log")
     assert await (await box.recover(replay=True)).read("/log") == b"ab"
 

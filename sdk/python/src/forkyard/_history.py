@@ -165,7 +165,7 @@ class History:
 
     def begin(self, method: str, target: Message, request: Message) -> Call:
         self._enter(target["generation"])
-        for command in [command for command in self._progress if command != target["key"]]:  # a repeat waits on
+        for command in list(self._progress):
             self._add_seen(self._progress.pop(command))
         call = Call(method, target["key"], request, target["generation"], self._latest)
         self._calls.append(call)
