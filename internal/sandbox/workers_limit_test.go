@@ -63,7 +63,7 @@ func testAParentsHeapCountsBesideItsWorkers(t *testing.T, y *yard) {
 			b.tell("pass")
 			equal(t, b.sh("cat /out"), "all live\n")
 			// With the interpreters, that is about 140 MiB. This much more fits only if a copy is not counted.
-			b.tell(`ask("own.append(b'x' * (10 << 20))"); [(ask("pass"), time.sleep(0.1)) for _ in range(200)]`)
+			b.tell(`ask("own.append(os.urandom(1 << 20) * 10)"); [(ask("pass"), time.sleep(0.1)) for _ in range(200)]`)
 			equal(t, b.sh("timeout 60 cat /out"), "killed\n")
 		})
 	}
@@ -71,7 +71,7 @@ func testAParentsHeapCountsBesideItsWorkers(t *testing.T, y *yard) {
 
 // US-7. The parent overwrites its heap and forks more workers, twice, which makes three copies that are each shared.
 func testTwoPoolsOfOneParentCount(t *testing.T, y *yard) {
-	const grow = `ask("own.append(b'x' * (6 << 20))")`
+	const grow = `ask("own.append(os.urandom(1 << 20) * 6)")`
 	const another = `for at in range(0, len(shared), 4096): shared[at:at + 4096] = os.urandom(4096)
 for _ in range(2):
     ours, theirs = multiprocessing.Pipe()

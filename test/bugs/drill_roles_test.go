@@ -38,7 +38,9 @@ func TestNoRoleOfADrillCallsAHostOfItsBackup(t *testing.T) {
 	t.Parallel()
 	s, ctx := newSite(t), t.Context()
 	s.startJanitor("store")
-	must(s.run("gc"))(t)
+	s.startHost("founder", "store")
+	check(t, s.importBare(ctx)) // so the store has its mark, for which hosts would need a janitor
+	s.end("founder", syscall.SIGTERM)
 	var calls sync.Map
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodHead { // a ping
