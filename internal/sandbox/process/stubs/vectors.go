@@ -24,34 +24,37 @@ func isVectorCall(number uint32) bool { return number == unix.SYS_READV || numbe
 // announces is true of a site at the start of a C library's readv or writev. Captures leave these alone.
 func (site *Site) announces() bool { return isVectorCall(site.Sequel.GetNumber()) }
 
-// considerVector is for a call that is evidently one of those.
+// considerVector is for a call that is evidently one of those. Older glibc calls a function just before it, from which on
+// a thread can be cancelled at any instruction, and a stub cannot be unwound.
 func (s *search) considerVector(l *listing, call int) {
+	for i := call; l.jumpsTo[l.all[i].at] == nil && i > max(call-evidence, 0); i-- {
+		if l.all[i-1].flow == callsOut {
+			return
+		}
+	}
 	if site := l.siteFor(call, 0); site != nil && site.Replaced <= site.Call && len(s.vectors) < maxSites { // or it would block in its stub
 		s.vectors = append(s.vectors, site)
 	}
 }
 
-// addVectorSites follows the scan. Older glibc can be cancelled at any instruction around such a call, and a stub cannot be unwound.
-// So the jump goes at the start of its functions, and next to a call only in a library that has a function for cancellable calls.
+// addVectorSites follows the scan. In a C library's own readv and writev the jump goes at the start, where it serves every way to the call.
 func (s *search) addVectorSites() {
 	if s.cancellable == 0 && s.vectors == nil {
 		return
 	}
-	if s.cancellable != 0 {
-		for _, site := range s.vectors {
-			s.addLater(site)
-		}
-	}
+	texts := s.text()
 	for number, offset := range s.exported(vectorCalls) {
-		i := slices.IndexFunc(s.text(), func(text extent) bool { return text.start <= offset && offset < text.end })
+		i := slices.IndexFunc(texts, func(text extent) bool { return text.start <= offset && offset < text.end })
 		if i < 0 {
 			continue
 		}
-		l := s.listingAround(offset, s.text()[i])
-		hasSite := s.cancellable != 0 && slices.ContainsFunc(s.vectors, func(site *Site) bool { return l.start <= site.Offset && site.Offset < l.end })
-		if l.wholeFunction && l.start == offset && !hasSite {
+		if l := s.listingAround(offset, texts[i]); l.wholeFunction && l.start == offset {
 			s.addLater(l.siteFrom(0, &Sequel{CallOffset: offset, Number: number}))
+			s.vectors = slices.DeleteFunc(s.vectors, func(site *Site) bool { return l.start <= site.Offset && site.Offset < l.end })
 		}
+	}
+	for _, site := range s.vectors {
+		s.addLater(site)
 	}
 }
 
