@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -36,11 +37,28 @@ func TestADrillsJanitorDestroysNoRealSandbox(t *testing.T) {
 // The backup lists two hosts that never renew in the restored etcd. Their address counts whatever is sent to it.
 func TestNoRoleOfADrillCallsAHostOfItsBackup(t *testing.T) {
 	t.Parallel()
+	for range 5 {
+		if callNoHostOfABackup(t) || t.Failed() {
+			return
+		}
+	}
+	t.Error("a janitor has suspected the hosts of the backup each time")
+}
+
+// Nobody calls a suspect in any case, so this shows nothing, and returns false, if a janitor has run for long enough to suspect them.
+// One runs only while a host has its store confirmed.
+func callNoHostOfABackup(t *testing.T) bool {
 	s, ctx := newSite(t), t.Context()
+	defer s.shutDown()
+	startHost := func(name string) {
+		s.startHost(name, "store")
+		eventually(t, name+" has checked its store", func() bool {
+			return !slices.ContainsFunc(s.status().Hosts, func(h *api.HostStatus) bool { return h.Load.GetStoreUnchecked() })
+		})
+		s.end("janitor", syscall.SIGTERM)
+	}
 	s.startJanitor("store")
-	s.startHost("founder", "store")
-	check(t, s.importBare(ctx)) // so the store has its mark, for which hosts would need a janitor
-	s.end("founder", syscall.SIGTERM)
+	must(s.run("gc"))(t)
 	var calls sync.Map
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodHead { // a ping
@@ -55,18 +73,19 @@ func TestNoRoleOfADrillCallsAHostOfItsBackup(t *testing.T) {
 	records := must(ledger.Open(ctx, ledger.Config{Endpoints: s.etcd.Endpoints()}))(t)
 	defer records.Close()
 	s.end("gateway", syscall.SIGTERM)
-	s.end("janitor", syscall.SIGTERM) // which would suspect them, and nobody calls a suspect
 	var listed []ledger.IncarnationID
 	for _, name := range []string{"real1", "real2"} {
 		listed = append(listed, must(records.Register(ctx, ledger.Member{Name: name, Role: ledger.Host, Address: server.Listener.Addr().String()}))(t).ID)
 	}
 	s.startGateway("gateway")
-	s.startHost("importer", "store")
+	startHost("importer")
+	time.Sleep(4 * time.Second) // a host reads the list of its peers after one second, and after three
 	blocks := make([]byte, 4<<20) // hosts deal an image's blocks out among their peers
 	_, _ = rand.Read(blocks)
 	must(s.ImportImage(ctx, "bare", nil, bytes.NewReader(tarOf(t, map[string][]byte{"state": blocks}))))(t)
-	s.startHost("reader", "store")
-	time.Sleep(4 * time.Second) // a host reads the list of its peers after one second, and after three
+	s.startJanitor("store")
+	startHost("reader")
+	time.Sleep(4 * time.Second)
 	s.wantState(must(s.Create(ctx, "bare", client.Options{Host: "reader"}))(t), string(blocks))
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -75,9 +94,5 @@ func TestNoRoleOfADrillCallsAHostOfItsBackup(t *testing.T) {
 	for name := range calls.Range {
 		t.Errorf("a host of the backup was sent %v", name)
 	}
-	for _, id := range listed {
-		if state := must(records.GetMember(ctx, id))(t).State; state != ledger.Live {
-			t.Errorf("a host of the backup has become %v, so this test shows nothing", state)
-		}
-	}
+	return !slices.ContainsFunc(listed, func(id ledger.IncarnationID) bool { return must(records.GetMember(ctx, id))(t).State != ledger.Live })
 }
