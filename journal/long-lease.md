@@ -25,7 +25,8 @@ A host that is running when the level is raised lengthens its record in etcd, an
 | **Count from the last renewal, unless the store shows an extension** | **33 s** | Taken. A host keeps each proof for as long as the extension that it earned, and the janitor lists the folder after its revocation. |
 
 The floor is the lease and its margin, 32.5 s, and half a second until the janitor has read the last renewal. A host that has lost only etcd extends once, and is fenced after 38.5 s.
-The janitor's graces only delay the suspicion, so up to 26 s of them now cost nothing. The short lease needs them all, so none was deleted.
+The janitor's graces only delay the suspicion, so up to 26 s of them now cost nothing. We took each of the nine out in turn. Seven then failed a test of the short lease.
+The other two had no test, and now have: a lone host with the long lease is fenced at once when a full etcd takes writes again, and a host whose successor renews waits out the others' grace. So none was deleted.
 
 A janitor counts from the first look that showed the last renewal. It begins again after a gap of 5 s between looks, as etcd may have been restored to that very renewal meanwhile.
 So a host that dies during an outage of etcd is fenced 33 s after that. The model assumes that a janitor's transaction is not held up across a whole restore; the manual has every janitor stopped first.

@@ -15,17 +15,22 @@ After two minutes in which nothing has moved it goes ahead, as it did before.
 **Attempts to break it.** The check of 4825eda9 found EC-1: one sandbox's failed reads kept pledges of four times its limit, and a neighbour's wait was scored.
 Hence one call at a time, no pledge for a call that will fail, and the report as a fault (`test_failed_large_reads_hold_up_no_neighbour`).
 
-**Still open.** The filter cannot see the lengths of `readv` and `writev`. `MAP_POPULATE` and `mlock` are not admitted either.
+**Vectors.** The filter cannot see the lengths of `readv` and `writev`. So a stub adds them up, and announces a large call by a `pread` or `pwrite` at offset -1, which the filter reports and the kernel refuses (`stubs/vectors.go`).
+The jump is at the start of the C library's two functions, which the dynamic symbols give, since no thread can be cancelled there. In musl's stdio it is next to the call. glibc 2.36 gets two more sites, and no more pages.
+
+**Still open.** The stub reads only up to eight parts within a KiB above the stack pointer. Any other address might crash a program that the kernel would have given `EFAULT`, and asking the kernel first would add a system call to each of Node's writes.
+So Python's `os.readv` is not admitted, nor are `preadv`, `MAP_POPULATE` and `mlock`, nor threads of a static glibc. A library that an earlier build searched, as in an old snapshot, keeps the sites that it has.
 
 | For `readv` and `writev` | |
 |---|---|
 | [Commands wait for their siblings' growth](../growth-waits.md) | Tried, and the test still loses sandboxes. Before any sibling is measured, six may start, and six times 300 MiB is already too much. It does not count the disk. |
 | A CPU quota as a brake | Recent kernels throttle only on the way back to the program. |
 | Report every such call | Each flush of musl's stdio would wait for the host, and could meet EC-2. |
-| A stub adds up the lengths, and announces a large call | Not built. It needs a jump before the call, which `pthread_cancel` cannot unwind (below). |
+| **A stub adds up the lengths, and announces a large call** | Taken. A jump just before the call could not be unwound by `pthread_cancel` (below), but one at the function's start need not be. |
+| `SCHED_DEADLINE` as a brake, which also throttles inside the kernel | Tried on a bare process that was confined to four cores, as hosts often are. The kernel refused it with `EPERM`. |
 | Register the buffer with `userfaultfd` when a freeze does not end | Not built, and the likeliest. It would also stop `MAP_POPULATE` and `mlock`, but no write. |
 
-**Test.** `test_siblings_that_each_read_a_large_file_in_one_call_take_turns`, which was an expected failure. Its form with `readv` still is.
+**Test.** `test_siblings_that_each_read_a_large_file_in_one_call_take_turns`, which was an expected failure. Its form with Python's `readv` still is. `test_siblings_that_each_move_a_large_vector_take_turns` has musl's `fread`, and a `writev` as libstdc++ makes it.
 
 **Also found by that check.** EC-3, a wait for neighbours' memory that was scored, has EC-1's cure; its case was not run again.
 

@@ -17,7 +17,9 @@ Capturing anew at each try was refused for room in four runs of five, so the cap
 **Limit.** Between a fence and the host's return, `resume(salvaged=True)` is `Invalid`, though a later one succeeds. Its message says so.
 `Unavailable` would keep callers waiting for ten minutes whenever the host has died for good, and the record does not name the host.
 
-**Open: a fence before the restart.** If a janitor fences the host before its next daemon has noted the salvage, the record has none, and the error says that the host did not keep the files. A caller who follows its advice gives up files that would have been salvaged.
-That is inferred from the code, and from one failure of `TestALargeFileIsCloned` in an emulated guest with a lease of 5 s. That test now stops the janitor meanwhile, so no test covers this race. Its comment blames the janitor for giving the sandbox up, but the salvage does go on after a fence.
+**A fence before the restart.** If a janitor fenced the host before its next daemon had noted the salvage, the record had none, and the error said that the host had not kept the files. A caller who followed its advice gave them up.
+An emulated guest showed that once, in `TestALargeFileIsCloned`. For a while that test stopped the janitor, which hid the race; it no longer does.
+The restarted daemon now makes such a resume wait for its notes, and reads the record again. Another host cannot know whether the daemon will come back, and says that nothing has been salvaged so far.
+It also says that in the few milliseconds between the daemon's registration and its notes.
 
-**Test.** `TestASalvageOutlastsACrashAndAShutdown`.
+**Tests.** `TestASalvageOutlastsACrashAndAShutdown` and `TestASalvageFollowsAFence`.
