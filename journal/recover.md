@@ -63,4 +63,14 @@ We ran seven of SWE-agent's published trajectories with its own tools, on marshm
 | Python printing an object's address, or a set of strings | diverged |
 
 So expect most rollouts that have run their tests to raise `Diverged`, unless the harness strips times inside the sandbox. The 1% bar holds only for deterministic ones.
-The next step is to let the caller say what counts as alike, such as the exit code alone. That needs the outputs, of which a handle now keeps only checksums.
+
+### Letting the caller say what counts as alike
+| Option | |
+|---|---|
+| Ignore durations by default | A program that measures time would be replayed with another result, unasked. |
+| Compare exit codes alone | pytest ends with 1 whichever tests fail. |
+| Give a callback both outputs | Handles would keep outputs, which would push calls out of their 256 MiB, for every user. |
+| **A pattern that is taken out of each line before its checksum** | Taken, as `replay_ignores`. Only a client that sets it pays for the search. |
+
+We ran pytest on 21 tests, one of which fails and prints an object's address, in six ways and three times each. Without a pattern all 18 replays diverged. With `TIMES_AND_ADDRESSES`, 15 were alike.
+The other three had `--durations`, which orders the tests by their times.
