@@ -79,7 +79,7 @@ func callNoHostOfABackup(t *testing.T) bool {
 	}
 	s.startGateway("gateway")
 	startHost("importer")
-	time.Sleep(4 * time.Second) // a host reads the list of its peers after one second, and after three
+	time.Sleep(4 * time.Second)   // a host reads the list of its peers after one second, and after three
 	blocks := make([]byte, 4<<20) // hosts deal an image's blocks out among their peers
 	_, _ = rand.Read(blocks)
 	must(s.ImportImage(ctx, "bare", nil, bytes.NewReader(tarOf(t, map[string][]byte{"state": blocks}))))(t)
