@@ -147,7 +147,8 @@ func (s *Sandbox) follow(ctx context.Context, target *api.Target, command string
 		return progress{command: command, generation: target.Generation, stdout: stdout.sum.exact, stderr: stderr.sum.exact, whole: !skipped, givenUp: givenUp, from: began}
 	}
 	pass := func(t *tap, p []byte) error {
-		if t.sum.add(p); t.to != nil { // before its caller can act on it
+		t.sum.add(p)
+		if t.to != nil { // before its caller can act on it
 			s.history.noteProgress(seen(false))
 		}
 		return t.write(p)

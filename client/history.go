@@ -410,7 +410,8 @@ func (h *history) addWaits(found *losses, running []*api.CommandInfo, left map[s
 	}
 	all := slices.Clone(h.seen)
 	for _, p := range h.recent {
-		if p.givenUp = false; p.whole { // no call has overtaken it
+		p.givenUp = false // no call has overtaken it
+		if p.whole {
 			all = append(all, p)
 		}
 	}

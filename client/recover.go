@@ -60,6 +60,7 @@ func (s *Sandbox) Recover(ctx context.Context, how Recovery) (*Sandbox, []LostCa
 	if s.history == nil {
 		return nil, nil, api.Errorf(api.Invalid, "a client with WithoutRecovery recovers nothing")
 	}
+	how.Queue = cmp.Or(how.Queue, time.Minute)
 	r := &s.recovery
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,7 +108,7 @@ func (r *recovery) fork(ctx context.Context, old *Sandbox, how Recovery, exposed
 	r.key = cmp.Or(r.key, NewKey())
 	replaced := &api.Replaced{Sandbox: old.ID, Generation: old.Generation(), Forwarded: exposed, ToReplay: how.Replay}
 	res, err := Call(ctx, old.client, old.client.Yard.Fork,
-		&api.ForkRequest{Key: r.key, Source: &api.ForkRequest_Replaces{Replaces: replaced}, Queue: duration(cmp.Or(how.Queue, time.Minute))})
+		&api.ForkRequest{Key: r.key, Source: &api.ForkRequest_Replaces{Replaces: replaced}, Queue: duration(how.Queue)})
 	if err != nil {
 		return "", err
 	}
@@ -125,7 +126,7 @@ func (r *recovery) replay(ctx context.Context, how Recovery) error {
 		return diverged("the sandbox cannot be replayed: %s", r.lost.obstacle)
 	}
 	for try := 1; ; try++ {
-		err := replay(ctx, r.heir, r.lost)
+		err := replay(ctx, r.heir, r.lost, how.Queue)
 		if !isFault(err) || errors.Is(err, ErrDiverged) || api.KindOf(err) == api.Unavailable || try == mostReplays {
 			return err
 		}

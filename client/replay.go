@@ -10,12 +10,13 @@ import (
 	"github.com/forkyard/forkyard/api"
 )
 
-// Output that a caller had seen after some time must come again within slowest times that, and slack.
-const slowest, slack = 4, time.Minute
+// Output that a caller had seen after some time must come again within so many times that, and the time for which it may queue.
+const slowest = 4
 
 // A replayed is a command of a replay.
 type replayed struct {
-	name string
+	name  string
+	queue time.Duration
 	// done is nil unless it has been followed.
 	done           chan struct{}
 	stdout, stderr prefixes
@@ -84,14 +85,14 @@ func isClosed(c <-chan struct{}) bool {
 }
 
 // replay begins the calls in the order in which they took effect, each after what its caller had seen of commands.
-func replay(ctx context.Context, heir *Sandbox, lost *losses) error {
+func replay(ctx context.Context, heir *Sandbox, lost *losses, queue time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	commands, seen := map[string]*replayed{}, lost.seen
 	command := func(id string) *replayed {
 		if commands[id] == nil {
 			output := prefixes{all: sums{ignored: heir.client.replayIgnores}}
-			commands[id] = &replayed{name: "command " + id, stdout: output, stderr: output}
+			commands[id] = &replayed{name: "command " + id, queue: queue, stdout: output, stderr: output}
 		}
 		return commands[id]
 	}
@@ -192,7 +193,7 @@ func (c *replayed) compare(ctx context.Context, heir *Sandbox, was progress) err
 }
 
 func (c *replayed) compareSoFar(ctx context.Context, was progress) error {
-	late, cancel := context.WithTimeout(context.WithoutCancel(ctx), slowest*was.until.Sub(was.from)+slack) // ctx ends the command's call
+	late, cancel := context.WithTimeout(context.WithoutCancel(ctx), slowest*was.until.Sub(was.from)+c.queue) // ctx ends the command's call
 	defer cancel()
 	if c.stdout.beginsWith(was.stdout, c.done, late.Done()) && c.stderr.beginsWith(was.stderr, c.done, late.Done()) {
 		return nil

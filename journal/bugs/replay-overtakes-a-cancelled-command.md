@@ -15,7 +15,7 @@ The manual says so of background jobs, but this caller never asked for one.
 | Gave up waiting for the end: it cancelled the call, or a `wait` for a job, or met a fault | Waiting as long as it did proves nothing, since a replay has a quarter of the cores. | `Diverged`, once another change has begun. Seeing the end first, or a save, settles it. |
 | Went on when it saw some output, as a server's "ready" | `Diverged` would refuse every rollout that starts a server in that way. | The handle notes the length and checksum of what its caller had been given, and the replay waits for that and compares it. |
 
-The output must come within four times what it first took, and a minute. Otherwise a line that is one digit shorter would hang the replay.
+The output must come within four times what it first took, and the recovery's `queue`. Otherwise a line that is one digit shorter would hang the replay.
 We also found that the 4,097th ending pushed the oldest out with no notice, so that a replay would not wait for it. The calls that depend on it are now forgotten with it.
 
 **What is left.** Reads and think time are not replayed. So a caller that sleeps, or polls a file, until a background job has got somewhere can still overtake that job. The manual says so.

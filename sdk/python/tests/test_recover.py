@@ -238,12 +238,11 @@ async def test_a_replay_waits_for_the_output_that_its_caller_had_seen(box, way):
 
 
 @pytest.mark.parametrize("again", ["echo other", "true"])
-async def test_a_replay_in_which_that_output_differs_or_never_comes_is_raised(yard, box, again, monkeypatch):
-    monkeypatch.setattr("forkyard._recovery._SLACK", 1)
+async def test_a_replay_in_which_that_output_differs_or_never_comes_is_raised(box, again):
     async for _ in await box.start(f"if [ $(domainname) = {box.id} ]; then echo ready; else {again}; fi; sleep 1000"):
         break
     with pytest.raises(Diverged, match="another stdout"):
-        await box.recover(replay=True)
+        await box.recover(replay=True, queue=5)
 
 
 @pytest.mark.parametrize("then", ["a read", "a call during the recovery"])

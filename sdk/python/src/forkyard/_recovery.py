@@ -23,8 +23,8 @@ if TYPE_CHECKING:
 QUEUE = 60.0
 #: A replay that meets a fault begins again in another sandbox, up to this many times in all.
 _REPLAYS = 3
-#: Output that a caller had seen after some seconds must come again within so many times that, and so many more.
-_SLOWEST, _SLACK = 4, 60.0
+#: Output that a caller had seen after some seconds must come again within so many times that, and the time to queue.
+_SLOWEST = 4
 #: These tell of the first run's own delays, or would save in the midst of a replay.
 _NOT_REPLAYED = ("snapshot", "heldUs", "delayedUs")
 
@@ -116,7 +116,7 @@ class Recovery:
             if losses.obstacle:
                 raise Diverged(f"sandbox {old.id} cannot be replayed: {losses.obstacle}")
             try:
-                await _Replay(heir).run(losses)
+                await _Replay(heir, queue).run(losses)
                 break
             except Diverged:
                 raise
@@ -161,8 +161,8 @@ def _losses(old: AsyncSandbox, heir: AsyncSandbox, listing: Message) -> Losses:
 class _Replay:
     """Begins the calls in the order in which they took effect, each after what its caller had seen of commands."""
 
-    def __init__(self, heir: AsyncSandbox) -> None:
-        self._heir = heir
+    def __init__(self, heir: AsyncSandbox, queue: float) -> None:
+        self._heir, self._queue = heir, queue
         self._following: dict[str, tuple[AsyncCommand, asyncio.Task[Any]]] = {}
         self._names: dict[str, str] = {}
 
@@ -220,7 +220,7 @@ class _Replay:
 
     async def _await_output(self, progress: Progress, name: str) -> None:
         command, task = self._following[progress.command]
-        deadline = time.monotonic() + _SLOWEST * progress.seconds + _SLACK
+        deadline = time.monotonic() + _SLOWEST * progress.seconds + self._queue
         for (stream, output), was in zip(command._output.items(), progress.outputs, strict=True):
             while len(output) < was[0] and not task.done() and time.monotonic() < deadline:
                 await asyncio.wait([task], timeout=0.01)
