@@ -76,7 +76,8 @@ int main(int count, char **words) {
     pthread_t thread;
     pthread_create(&thread, 0, nothing, 0);
     struct iovec parts[] = {{calloc(9, 1), 9}, {calloc(size, 1), size - 9}};
-    size_t moved = (*words[1] == 'r' ? readv : writev)(open(words[2], *words[1] == 'r' ? 0 : O_WRONLY | O_CREAT, 0666), parts, 2);
+    int file = open(words[2], *words[1] == 'r' ? 0 : O_WRONLY | O_CREAT, 0666);
+    size_t moved = (*words[1] == 'r' ? readv : writev)(file, parts, 2);
     sleep(2);
     return moved != size;
 }
