@@ -35,7 +35,7 @@ import (
 )
 
 const (
-	// A host is sampled at every tick while it is short of something, and otherwise every calmInterval.
+	// A host is sampled at every tick while it is short of something (but see crowding), and otherwise every calmInterval.
 	// While all its sandboxes rest, that is restInterval.
 	calmInterval, restInterval = 200 * time.Millisecond, time.Second
 	// warnEvery is the least time between two log lines that say the same.
@@ -281,10 +281,21 @@ func (l *loop) run() {
 		last = time.Now()
 		waiting := l.policy.Waiting()
 		l.mu.Unlock()
-		if waiting > 0 || l.watch.Closely || l.watch.Cores || time.Since(l.stepped) >= l.interval() || time.Now().After(l.nextDisk) {
+		interval := l.interval()
+		if waiting > 0 || l.watch.Closely || l.watch.Cores {
+			interval = min(interval, (l.crowding()-1)*tick.Interval)
+		}
+		if time.Since(l.stepped) >= interval || time.Now().After(l.nextDisk) {
 			l.step()
 		}
 	}
+}
+
+// crowding is the factor by which the closest watch is slowed, from 1 up. A step's cost grows with the sandboxes,
+// and it takes that from the cores that requests are waiting for. See journal/starts-on-one-core.md.
+func (l *loop) crowding() time.Duration {
+	const sandboxesPerCore = 200
+	return time.Duration(max(len(l.current)/(sandboxesPerCore*l.limits.Cores), 1))
 }
 
 // interval is the time between two steps on a host that is short of nothing.

@@ -189,10 +189,10 @@ func (l *loop) cpuIsDue() bool {
 
 func (l *loop) mayHaveChanged(m *member) bool {
 	// One that rests can only lose memory, which the kernel takes when there is little.
-	if m.sampledIn != 0 && m.sampledIn == m.measuredIn && !m.changed.Load() && !l.watch.Closely {
+	age := l.stepped.Sub(m.measuredAt)
+	if m.sampledIn != 0 && m.sampledIn == m.measuredIn && !m.changed.Load() && (!l.watch.Closely || age < l.crowding()*idleEvery) {
 		return false
 	}
-	age := l.stepped.Sub(m.measuredAt)
 	if m.sampled.InCall {
 		return age >= inCallEvery-tick.Interval
 	}
