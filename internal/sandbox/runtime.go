@@ -148,6 +148,8 @@ type Runtime struct {
 	// fetching has the working sets on their way, by fetchKey.
 	fetching sync.Map
 	fetches  atomic.Int32 // under way, with their afterthoughts
+	// fileHints has those of the starts that are under way.
+	fileHints fileHints
 
 	mu        sync.Mutex
 	sandboxes map[*Sandbox]struct{} // nil once closed

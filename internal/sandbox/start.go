@@ -187,8 +187,12 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	} else {
 		options.WasActive = !s.trial && state.Commands.RanSince(state.MonotonicNs-int64(activeWithin))
 	}
+	var ofFiles []snapshot.Hint
 	if !s.trial {
-		options.Fetched, s.hints.hotMemory = s.rt.prefetch(root, manifest, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
+		var done func()
+		ofFiles, done = s.rt.fileHints.take(manifest.WorkingSet)
+		defer done()
+		options.Fetched, s.hints.hotMemory = s.rt.prefetch(root, manifest, ofFiles, image, options.Occasion).wait, hintedMemory(manifest.WorkingSet)
 	}
 	image.Room.Own, image.Room.Inherited, image.Room.Free = state.Room.GetOwn(), state.Room.GetInherited(), state.Room.GetFree()
 	size, free := diskFor(diskBytes(s.limits), image.Room)
@@ -199,7 +203,7 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 	}
 	if !s.trial {
 		d.Lower().Expect(manifest.Usual)
-		d.Lower().Rehearse(manifest.WorkingSet)
+		d.Lower().Rehearse(ofFiles)
 	}
 	s.mu.Lock()
 	s.Disks.main = d

@@ -50,14 +50,13 @@ func (f *fetch) wait() []snapshot.Hint {
 	return *cmp.Or(f.guesses.Load(), new([]snapshot.Hint))
 }
 
-// prefetch fetches a snapshot's working set, once for all the siblings that start together.
-func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, image *process.Image, occasion process.Occasion) *fetch {
+// prefetch fetches ofFiles and the rest of a snapshot's working set, once for all the siblings that start together.
+func (rt *Runtime) prefetch(root snapshot.Root, m *snapshot.Manifest, ofFiles []snapshot.Hint, image *process.Image, occasion process.Occasion) *fetch {
 	key, fetched := fetchKey{root.Digest().String(), occasion}, &fetch{done: make(chan struct{})}
 	if under, way := rt.fetching.LoadOrStore(key, fetched); way {
 		return under.(*fetch)
 	}
 	rt.fetches.Add(1)
-	ofFiles := slices.DeleteFunc(slices.Clone(m.WorkingSet), func(h snapshot.Hint) bool { return h.Path == "" })
 	rt.cfg.Files.Prefetch(m.Files, ofFiles)
 	go func() {
 		defer rt.fetches.Add(-1)

@@ -33,7 +33,7 @@ func (d *directory) noteNameLocked(name string) {
 
 // Rehearse looks up the names near the top of a working set, unless that has been done for an equal attachment. It does not wait.
 func (a *Attachment) Rehearse(workingSet []snapshot.Hint) {
-	if a.share.rehearsed.Swap(true) {
+	if len(workingSet) == 0 || a.share.rehearsed.Swap(true) {
 		return
 	}
 	advice := Advice{Tree: []byte(a.share.target.Value)}
