@@ -71,7 +71,7 @@ func (fs *filesystem) attach(target Target) (Attached, error) {
 	var d *difference
 	large := top.Dir.DataBytes() >= snapshot.LeastCloned
 	if views != nil {
-		d, large = fs.differ(views, packs), slices.ContainsFunc(views[:systemLayer], view.mayHaveLargeFiles)
+		d, large = fs.differ(views, packs), slices.ContainsFunc([]view{views[ownLayer], views[localLayer], views[devLayer]}, view.mayHaveLargeFiles)
 	}
 
 	fs.mu.Lock()
@@ -230,8 +230,9 @@ func (a *attachment) learners() []*attachment {
 	if a.below == nil {
 		return []*attachment{a}
 	}
+	learners := []*attachment{a, a.below[localLayer-1], a.below[devLayer-1]}
 	if a.base != nil {
-		return []*attachment{a, a.below[localLayer-1], a.base}
+		learners = append(learners, a.base)
 	}
-	return []*attachment{a, a.below[localLayer-1]}
+	return learners
 }

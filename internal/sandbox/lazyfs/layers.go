@@ -21,6 +21,7 @@ const (
 	ownLayer    = iota // the rest
 	localLayer         // /etc, /opt and /usr/local: the same in a task's rollouts
 	systemLayer        // the rest of /usr: the same in an image's tasks
+	devLayer           // /dev, where every start looks up a dozen names: the same in the rollouts that leave /dev/shm alone
 	// An overlay lists the names of its lowest layer first. This one has all those of / and /usr, in their order, for files that others cover.
 	orderLayer
 	layerCount
@@ -73,6 +74,8 @@ func (fs *filesystem) cut(tree snapshot.Tree) []view {
 		switch e.Name {
 		case "etc", "opt":
 			deal(&tops, localLayer, e)
+		case "dev":
+			deal(&tops, devLayer, e)
 		case "usr":
 			deal(&tops, ownLayer, e) // overlayfs shows the attributes of the top one
 			deal(&tops, localLayer, madeUp(e.Name))

@@ -57,7 +57,7 @@ func (a *Attachment) Rehearse(workingSet []snapshot.Hint) {
 func (a *Attachment) lookUp(names []snapshot.Hint) {
 	layers := []string{a.Path}
 	if len(a.Below) > 0 {
-		layers = append(layers, a.Below[localLayer-1])
+		layers = append(layers, a.Below[localLayer-1], a.Below[devLayer-1])
 	}
 	var tops []int
 	for _, layer := range layers {
