@@ -79,12 +79,11 @@ func (c *Client) prepareWarming(w *Warming) unix.Errno {
 // by one, and its siblings once that has happened to enough of them. A sandbox that
 // is alone on its tree would otherwise pay a round trip for every file that git stats.
 func (fs *filesystem) noteLookupLocked(d *directory) {
-	const namesPerLookup = 16 // a round trip costs about as much as listing these
 	enough := func(count int, of *directory) bool {
+		const namesPerLookup = 16 // a round trip costs about as much as listing these
 		return count == 2+of.size/namesPerLookup && of.size >= 2*count
 	}
-	// Every start looks up a few names near the top, and has had most of those that it wants before a listing could come.
-	if d.misses++; !enough(d.misses, d) || (d.up == nil || d.up.up == nil) && d.size < 2*namesPerLookup {
+	if d.misses++; !enough(d.misses, d) {
 		return
 	}
 	top := path.Join(volumes[fs.volume].name, d.owner.name)
