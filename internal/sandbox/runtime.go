@@ -117,6 +117,7 @@ type Runtime struct {
 	grown    hostGrowth
 	arrivals arrivals
 	shapes   knownShapes
+	reserve  reserve
 	// trialBytes is the memory that trials have claimed.
 	trialBytes atomic.Int64
 	// capacity is for LimitMemory, and frozen for Frozen in nanoseconds.
@@ -222,6 +223,8 @@ func NewRuntime(ctx context.Context, cfg Config) (*Runtime, error) {
 		return nil, errors.Join(err, rt.Close())
 	}
 	rt.capacity.Store(limit)
+	rt.reserve = reserve{rt: rt, pooled: ready}
+	rt.work.Go(func() { rt.reserve.run(background) })
 	rt.work.Go(func() { rt.watchFailures(background) })
 	rt.work.Go(func() { rt.watchKills(background) })
 	rt.work.Go(func() { rt.health.Run(background) })

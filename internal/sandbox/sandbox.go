@@ -272,6 +272,9 @@ func (s *Sandbox) end(reason error) {
 	if keptGate {
 		s.gate.Release(wholeGate)
 	}
+	if first && keptGate {
+		s.rt.reserve.notePause(diskBytes(s.limits))
+	}
 	if first {
 		go s.free()
 	}

@@ -55,6 +55,9 @@ func (rt *Runtime) Start(ctx context.Context, root snapshot.Root, opts Options) 
 		s, err = rt.start(ctx, root, opts)
 		return err
 	})
+	if err == nil && !opts.Child && !opts.FromImage && !opts.trial {
+		rt.reserve.noteResume()
+	}
 	return s, err
 }
 

@@ -56,9 +56,10 @@ type Pool struct {
 	temporaries *temporaries
 	images      imageServer
 
-	mu     sync.Mutex
-	stocks []*stock // least recently used first
-	closed bool
+	mu      sync.Mutex
+	stocks  []*stock // least recently used first
+	reserve reserve
+	closed  bool
 }
 
 // A stock is the ready upper layers of one shape.
@@ -254,7 +255,7 @@ func (p *Pool) discard(u *upper, overlay int) {
 func (p *Pool) reuse(u *upper) bool {
 	stockWithRoomLocked := func() *stock {
 		for _, s := range p.stocks {
-			if s.shape == u.template.shape && len(s.ready) < 2*s.want {
+			if s.shape == u.template.shape && len(s.ready) < p.keptLocked(s)+s.want {
 				return s
 			}
 		}
@@ -279,7 +280,7 @@ func (p *Pool) reuse(u *upper) bool {
 	s.trimming = time.AfterFunc(surplusLife, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.trimLocked(s, s.want)
+		p.trimLocked(s, p.keptLocked(s))
 	})
 	return true
 }

@@ -61,6 +61,7 @@ type Factory struct {
 	locksCores bool
 	closed     bool
 
+	reserve Reserve
 	ready   chan *Jail
 	wanted  chan time.Time // for each jail that the pool lacks, when it was taken
 	low     chan struct{}  // see awaitLull
@@ -91,6 +92,7 @@ func NewFactory(ctx context.Context, cfg Config) (_ *Factory, err error) {
 	_, _ = rand.Read(key[:]) // never fails
 	f := &Factory{group: cfg.Parent, fenced: cfg.Fenced, key: le.Uint64(key[:]), ready: make(chan *Jail, cfg.Pool), wanted: make(chan time.Time, cfg.Pool)}
 	f.notify, f.low = cfg.Notify, make(chan struct{}, poolFillers)
+	f.reserve.factory = f
 	f.quotas.wanted = map[*cgroup.Group]float64{}
 	// No group has the name of one that an earlier Factory made, and whose jail may still be closing.
 	f.serial.Store(uint64(time.Now().UnixMicro()))
@@ -293,8 +295,21 @@ func (f *Factory) awaitLull(taken time.Time) {
 	}
 }
 
-// take returns an empty jail, from the pool if it has one.
+// take returns an empty jail, from the reserve or the pool if they have one.
 func (f *Factory) take(ctx context.Context) (*Jail, error) {
+	if j := f.takeReady(); j != nil {
+		if j.locksCores || !hostTakesCores() {
+			return j, nil
+		}
+		go j.Close()
+	}
+	return f.build(ctx, nil)
+}
+
+func (f *Factory) takeReady() *Jail {
+	if j := f.reserve.takeBeyond(0); j != nil {
+		return j
+	}
 	select {
 	case j := <-f.ready:
 		f.wanted <- time.Now()
@@ -304,13 +319,10 @@ func (f *Factory) take(ctx context.Context) (*Jail, error) {
 			default:
 			}
 		}
-		if j.locksCores || !hostTakesCores() {
-			return j, nil
-		}
-		go j.Close()
+		return j
 	default:
+		return nil
 	}
-	return f.build(ctx, nil)
 }
 
 // build makes a jail that lacks only its disk, limits and clocks.
@@ -503,6 +515,7 @@ func (f *Factory) Close() error {
 	for len(f.ready) > 0 {
 		pooled.Go((<-f.ready).Close)
 	}
+	f.reserve.Trim(0)
 	pooled.Wait()
 	if err := f.group.Clear(ctx); err != nil {
 		return err

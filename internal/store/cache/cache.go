@@ -156,12 +156,13 @@ func (c *Cache) Get(ctx context.Context, ref pack.Ref) ([]byte, error) {
 // Decoded returns decode's result for a chunk, and remembers it. A chunk must always be given the same decode.
 func (c *Cache) Decoded(ctx context.Context, ref pack.Ref, decode func([]byte) (any, error)) (any, error) {
 	// Those who look up many paths at once all want the same nodes, so they wait for the first. If it fails, the next tries.
-	done := make(chan struct{})
+	var done chan struct{}
 	for {
 		if e, ok := c.memory.GetIfPresent(key{ref, true}); ok {
 			c.memoryHits.Add(1)
 			return e.decoded, nil
 		}
+		done = make(chan struct{})
 		other, busy := c.decoding.LoadOrStore(ref, done)
 		if !busy {
 			break
