@@ -267,8 +267,13 @@ func socketPair(kind int) (a, b *os.File, err error) {
 }
 
 // spawnService is spawn for a process whose memory counts as the host's.
+//
+// While any thread is in a system call, Go's monitor thread sleeps for only 20 µs at a time, which took an eighth of such a
+// process's CPU time. The timer slack that it inherits makes those sleeps longer. See journal/go-on-one-core.md.
 func spawnService(name string, args []string, groups *groups, heap uint64, ended chan<- error, files []*os.File) (*os.Process, error) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(250*time.Microsecond), 0, 0, 0) // going without only costs time
 	process, err := spawn(name, args, groups, heap, ended, files)
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // the default again
 	if err != nil {
 		return nil, err
 	}
@@ -283,7 +288,11 @@ func spawn(name string, args []string, groups *groups, heap uint64, ended chan<-
 	cmd := exec.Command("/proc/self/exe", args...)
 	cmd.Args[0] = os.Args[0]
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
-	cmd.Env = append([]string{fmt.Sprint("GOMEMLIMIT=", heap)}, os.Environ()...) // an operator's wins
+	cmd.Env = []string{fmt.Sprint("GOMEMLIMIT=", heap)}
+	if runtime.GOMAXPROCS(0) == 1 { // or else all goroutines wait for the monitor thread whenever one blocks in the kernel
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+	}
+	cmd.Env = append(cmd.Env, os.Environ()...) // an operator's win
 	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
 	cmd.Env = append(cmd.Env, servicesVariable+"="+groups.services.Name())
 	cmd.SysProcAttr = &syscall.SysProcAttr{

@@ -21,6 +21,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/cgroup"
 
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
+	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
 // Config configures a Factory.
@@ -198,6 +199,7 @@ func (f *Factory) prepareZygote(ctx context.Context, notify func(int)) error {
 	t.call("block signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, t.words(initSignals), 0, 8)
 	t.call("umask", unix.SYS_UMASK, 0)
 	t.setSlice(0)
+	t.call("set timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, tracee.UsualSlack)
 	t.call("set name", unix.SYS_PRCTL, unix.PR_SET_NAME, "init")
 	t.call("drop groups", unix.SYS_SETGROUPS, 0, 0)
 	t.call("keep capabilities", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, secureNoSetuidFixup)

@@ -22,6 +22,9 @@ import (
 // ErrGone reports that a traced thread has exited or was killed.
 var ErrGone = errors.New("thread is gone")
 
+// UsualSlack is the kernel's default timer slack, in nanoseconds. A daemon's threads have more, but a Tracer sleeps for microseconds.
+const UsualSlack = 50_000
+
 // A Tracer is an OS thread set aside for ptrace.
 type Tracer struct {
 	work    chan func()
@@ -49,11 +52,13 @@ func (tr *Tracer) serve(locked chan<- struct{}) {
 		runtime.UnlockOSThread()
 		return
 	}
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, UsualSlack, 0, 0, 0) // it cannot fail
 	for f := range tr.work {
 		f()
 	}
 	// A thread that is not stopped cannot be detached. Returning while locked ends the OS thread, which frees it.
 	if !tr.stillTraces() {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // what the thread began with
 		runtime.UnlockOSThread()
 	}
 }
