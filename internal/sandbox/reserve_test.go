@@ -33,7 +33,7 @@ func TestPausedSandboxesComeBackOnTheReserve(t *testing.T) {
 	saved := pauseSome(t, y, 3)
 
 	// A stranger borrows from the reserve, finds nothing of theirs, and the host makes up for it.
-	stranger := y.create(t, nil)
+	stranger := y.start(t, y.base, Options{Child: true})
 	equal(t, stranger.sh("ls / | grep -c 'own-\\|pid' || true"), "0\n")
 	stranger.Destroy()
 	eventually(t, "the reserve is whole again", func() bool { return y.jails.Reserve().Len() == len(saved) })
@@ -50,7 +50,7 @@ func TestPausedSandboxesComeBackOnTheReserve(t *testing.T) {
 func TestTheReserveGivesWayToSandboxesThatNeedItsMemory(t *testing.T) {
 	y := newYard(t)
 	pauseSome(t, y, 2)
-	y.create(t, nil).sh("python3 -c 'import time; heap = b\"x\" * (160 << 20); open(\"/ready\", \"w\"); time.sleep(1e6)' &>/dev/null & until [ -e /ready ]; do sleep 0.05; done")
+	y.start(t, y.base, Options{Child: true}).sh("python3 -c 'import time; heap = b\"x\" * (160 << 20); open(\"/ready\", \"w\"); time.sleep(1e6)' &>/dev/null & until [ -e /ready ]; do sleep 0.05; done")
 	eventually(t, "the reserve is whole again", func() bool { return y.jails.Reserve().Len() == 2 })
 	y.LimitMemory(300 << 20)
 	eventually(t, "the reserve is empty", func() bool { return y.jails.Reserve().Len() == 0 })
