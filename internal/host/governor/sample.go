@@ -100,7 +100,10 @@ func (l *loop) sample() (policy.Sample, []*member) {
 	sandboxes, _ := l.config.Sandboxes.Memory()
 	services, _ := l.config.Services.Memory()
 	// Hosts that share a machine may have been given more, between them, than it has.
-	sample.Memory.Limit = min(max(l.config.Whole.LeftByOthers(), sample.Memory.Limit/leastLimitShare), sample.Memory.Limit)
+	if time.Since(l.measuredOthers) >= (l.crowding()-1)*slowEvery { // the kernel visits every sandbox's disk for that
+		l.measuredOthers, l.leftByOthers = time.Now(), l.config.Whole.LeftByOthers()
+	}
+	sample.Memory.Limit = min(max(l.leftByOthers, sample.Memory.Limit/leastLimitShare), sample.Memory.Limit)
 	sample.Memory.Used = l.config.Whole.MemoryTotal()
 	// A large read that waits counts as made, so that others are parked for it.
 	toRead, toWrite := l.runtime.AwaitedRoom()
