@@ -56,8 +56,12 @@ func (r *restorer) copyIn(pid int, blob snapshot.Blob, l *layout, deltas []pager
 // readPages passes pages of a blob to use, in parts.
 func (r *restorer) readPages(blob snapshot.Blob, where pages, use func(part pages, data []byte) error) (chores []chore) {
 	reader := r.options.Reader
-	if r.options.Occasion == Forking && where.bytes() <= resumeLoadBudget {
-		reader = snapshot.Retaining(reader) // each sibling would unpack the same chunks
+	switch { // each sibling would unpack the same chunks
+	case where.bytes() > resumeLoadBudget:
+	case r.options.Occasion == Forking:
+		reader = snapshot.Retaining(reader)
+	case r.options.Occasion == Resuming:
+		reader = snapshot.RetainingInherited(reader, blob)
 	}
 	const partSize, partRuns, mostChores = 256 << 10, 16, 256
 	for share := range where.batches((where.bytes()/(partSize*mostChores)+1)*partSize, partRuns) {

@@ -37,7 +37,15 @@ type cachingReader interface {
 // Retaining returns r, but for chunks that others are about to read too: they stay in its memory, however many.
 func Retaining(r Reader) Reader {
 	if c, ok := r.(cachingReader); ok {
-		return retaining{r, c}
+		return retaining{r, c, nil}
+	}
+	return r
+}
+
+// RetainingInherited is Retaining for only those chunks that an earlier save than b's has stored, which b's siblings have too.
+func RetainingInherited(r Reader, b Blob) Reader {
+	if c, ok := r.(cachingReader); ok {
+		return retaining{r, c, &b.root.Pack.Upload}
 	}
 	return r
 }
@@ -45,11 +53,22 @@ func Retaining(r Reader) Reader {
 type retaining struct {
 	Reader
 	cachingReader
+	// except, if set, is the upload whose chunks need not stay.
+	except *pack.UploadID
 }
 
 func (r retaining) Each(ctx context.Context, refs []pack.Ref, use func(i int, data []byte) (partly bool)) error {
-	preload(ctx, r, refs)
-	return each(ctx, struct{ Reader }{r.Reader}, refs, use)
+	if r.except == nil {
+		preload(ctx, r, refs)
+		return each(ctx, struct{ Reader }{r.Reader}, refs, use)
+	}
+	// What is in memory is given from there.
+	inherited := slices.DeleteFunc(slices.Clone(refs), func(ref pack.Ref) bool { return ref.Pack.Upload == *r.except })
+	preload(ctx, r, inherited)
+	if err := each(ctx, struct{ Reader }{r.Reader}, inherited, func(int, []byte) bool { return false }); err != nil {
+		return err
+	}
+	return r.cachingReader.Each(ctx, refs, use)
 }
 
 // each gives use the chunk of each ref, in any order and only for the length of the call. A chunk that it has used only
