@@ -184,7 +184,7 @@ func live(ctx context.Context, config Config, own *cgroup.Group, name string, li
 	}
 	defer fence.Close()
 	defer daemonFence.Close()
-	control, daemonControl, err := socketPair(unix.SOCK_STREAM)
+	control, daemonControl, err := childrensPair()
 	if err != nil {
 		return err
 	}
@@ -264,6 +264,19 @@ func socketPair(kind int) (a, b *os.File, err error) {
 		return nil, nil, err
 	}
 	return os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket"), nil
+}
+
+// childrensPair returns sockets that only children use. They are not in this process's poller, which each message would wake.
+func childrensPair() (a, b *os.File, err error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	a, b = os.NewFile(uintptr(fds[0]), "socket"), os.NewFile(uintptr(fds[1]), "socket")
+	if err := errors.Join(unix.SetNonblock(fds[0], true), unix.SetNonblock(fds[1], true)); err != nil {
+		return nil, nil, errors.Join(err, a.Close(), b.Close())
+	}
+	return a, b, nil
 }
 
 // spawnService is spawn for a process whose memory counts as the host's.
