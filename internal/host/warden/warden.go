@@ -281,12 +281,14 @@ func childrensPair() (a, b *os.File, err error) {
 
 // spawnService is spawn for a process whose memory counts as the host's.
 //
-// While any thread is in a system call, Go's monitor thread sleeps for only 20 µs at a time, which took an eighth of such a
-// process's CPU time. The timer slack that it inherits makes those sleeps longer. See journal/go-on-one-core.md.
+// While any thread is in a system call, Go's monitor thread sleeps for only 20 µs at a time, which on one core took an eighth
+// of such a process's CPU time. The timer slack that it inherits makes those sleeps longer. See journal/go-on-one-core.md.
 func spawnService(name string, args []string, groups *groups, heap uint64, ended chan<- error, files []*os.File) (*os.Process, error) {
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(250*time.Microsecond), 0, 0, 0) // going without only costs time
+	if runtime.GOMAXPROCS(0) == 1 {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(250*time.Microsecond), 0, 0, 0) // going without only costs time
+		defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()          // the default again
+	}
 	process, err := spawn(name, args, groups, heap, ended, files)
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // the default again
 	if err != nil {
 		return nil, err
 	}
