@@ -45,8 +45,8 @@ func (f *fileHints) count(key uint64, change int) (starts int) {
 	if f.starts == nil {
 		f.starts = map[uint64]int{}
 	}
-	starts = f.starts[key] + change
-	if f.starts[key] = starts; starts == 0 {
+	f.starts[key] += change
+	if starts = f.starts[key]; starts == 0 {
 		delete(f.starts, key)
 	}
 	return starts
