@@ -106,6 +106,8 @@ An *independent* check or review is one by a model that had not written what it 
 - [Cold starts: a missed gate](cold-start.md)
 - [What a start and a call cost](start-cost.md)
 - [Starts on a host of one core](starts-on-one-core.md)
+- [The Go runtime on a host of one core](go-on-one-core.md)
+- [A reserve for the sandboxes that were paused](reserve.md)
 - [One policy](policy.md)
 - [Growth waits between commands](growth-waits.md)
 - [Turns on a host that is short of cores](turns-short-of-cores.md)
