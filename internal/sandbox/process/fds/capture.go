@@ -28,6 +28,7 @@ type Captures []*Capture
 type common struct {
 	containers Captures
 	blobs      []snapshot.Blob
+	leased     map[inode]bool // for writing
 	// spent counts against maxState, and stale against maxStale.
 	spent, stale int
 }
@@ -60,7 +61,6 @@ type Capture struct {
 	aborted    []*unixSocket        // with messages behind an error, for Consume
 	refused    []*description       // UDP sockets with datagrams behind an error, for Consume
 	locked     map[inode][]heldLock // through descriptors, and leases aside
-	leased     map[inode]bool       // for writing
 	programs   map[inode]int32      // on the disk, each with a process that runs it
 	room       Room
 	// lastStale says, by process and file, whether the last mapping that could tell was from before a copy-up.
@@ -86,7 +86,7 @@ type inode struct{ dev, ino uint64 }
 
 // NewCaptures starts a capture, which writes large contents to sink. The caller must Close it.
 func NewCaptures(ctx context.Context, containers []Sandbox, reader snapshot.Reader, sink pack.Sink) Captures {
-	shared := new(common)
+	shared := &common{leased: map[inode]bool{}}
 	for _, sandbox := range containers {
 		shared.containers = append(shared.containers, shared.newCapture(ctx, sandbox, reader, sink))
 	}
@@ -103,7 +103,6 @@ func (shared *common) newCapture(ctx context.Context, sandbox Sandbox, reader sn
 		ghosts:   map[inode]uint32{},
 		pipes:    map[inode]uint32{},
 		locked:   map[inode][]heldLock{},
-		leased:   map[inode]bool{},
 		programs: map[inode]int32{},
 		diagFD:   -1,
 
@@ -167,7 +166,7 @@ func (cs Captures) Finish() ([]snapshot.Blob, error) {
 	if err := cs.each(
 		(*c).captureIPC, (*c).captureHostEnds, (*c).describeAll,
 		// These need to know every description.
-		(*c).refuseCommon, (*c).checkSize, (*c).captureMemoryDir, (*c).captureDev, (*c).copyUpWritten, (*c).refuseWrittenPrograms,
+		(*c).compareWithOthers, (*c).checkSize, (*c).captureMemoryDir, (*c).captureDev, (*c).copyUpWritten, (*c).refuseWrittenPrograms,
 		(*c).refuseFullAttributes, (*c).measureRoom, (*c).linkEpolls, (*c).linkUnix, (*c).linkWatches, (*c).checkLate, (*c).refuseSharedQueues,
 	); err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 	"github.com/forkyard/forkyard/internal/sandbox/tracee"
 )
 
-// Containers share a network and volumes. A TCP connection between two is captured, and so is all that a volume has by a path.
+// Containers share a network and volumes. A connection between two is captured, and so is all that a volume has by a path.
 // Each State would make anything else afresh for itself, so whatever else two containers have in common is refused here.
 
 // shareOutHostEnds gives each of the daemon's ends to the container that has the other.
@@ -61,8 +61,8 @@ func leadsToInode(link string, want inode) bool {
 	return unix.Stat(link, &st) == nil && want == inode{st.Dev, st.Ino}
 }
 
-// refuseCommon needs every description of every container.
-func (c *Capture) refuseCommon() error {
+// compareWithOthers needs every description of every container.
+func (c *Capture) compareWithOthers() error {
 	if len(c.containers) == 1 {
 		return nil
 	}
@@ -70,28 +70,13 @@ func (c *Capture) refuseCommon() error {
 		if other == c {
 			continue
 		}
-		for _, refuse := range []func(*Capture) error{c.refuseCommonSockets, c.refuseCommonPipes, c.refuseCommonGhosts, c.refuseCommonDescriptions} {
-			if err := refuse(other); err != nil {
+		for _, step := range []func(*Capture) error{c.linkUnixAcross, c.refuseCommonPipes, c.refuseCommonGhosts, c.refuseCommonDescriptions} {
+			if err := step(other); err != nil {
 				return err
 			}
 		}
 	}
 	return c.refuseOthersFiles()
-}
-
-const unixAcross = "a Unix socket that is connected to another container"
-
-func (c *Capture) refuseCommonSockets(other *Capture) error {
-	theirs := map[uint32]bool{}
-	for _, s := range other.unix {
-		theirs[s.inode] = true
-	}
-	for _, s := range c.unix {
-		if theirs[s.peerInode] || slices.ContainsFunc(s.pendingInodes, func(client uint32) bool { return theirs[client] }) {
-			return s.blame(notNow(unixAcross))
-		}
-	}
-	return nil
 }
 
 func (c *Capture) refuseCommonPipes(other *Capture) error {

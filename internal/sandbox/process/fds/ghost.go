@@ -80,12 +80,26 @@ func (c *Capture) addGhost(ghost *Ghost) uint32 {
 	return uint32(len(c.state.Ghosts) - 1)
 }
 
-// ghostDirectory returns the directory that a file was in, or the root if that is gone too.
+// ghostDirectory returns the directory that a file was in, or the root if that is gone too, or is in a read-only volume.
 func (c *Capture) ghostDirectory(name string) string {
-	if st, err := c.statInside(parent(name)); err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR || parent(name) == "/dev" {
+	if st, err := c.statInside(parent(name)); err != nil || st.Mode&unix.S_IFMT != unix.S_IFDIR || parent(name) == "/dev" || c.isReadOnly(parent(name)) {
 		return "/"
 	}
 	return parent(name)
+}
+
+// isReadOnly reports whether a directory is in a volume that only other containers can write to.
+func (c *Capture) isReadOnly(dir string) bool {
+	if len(c.containers) == 1 {
+		return false
+	}
+	fd, err := c.openInside(dir, unix.O_PATH)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	var fs unix.Statfs_t
+	return unix.Fstatfs(fd, &fs) == nil && fs.Flags&unix.ST_RDONLY != 0
 }
 
 // keepRemovedParents is for a removed directory whose parents may have gone too. Its ".." must lead neither to the root,
@@ -105,7 +119,7 @@ func (c *Capture) keepRemovedParents(ghost *Ghost, via, name string, st *unix.St
 		if _, err := c.statInside(top); err != unix.ENOENT {
 			first = temporaryName()
 		}
-		if rest := first + name[len(top):]; above.Dev == st.Dev && len(dir+"/"+rest+deleted) < unix.PathMax {
+		if rest := first + name[len(top):]; above.Dev == st.Dev && !c.isReadOnly(dir) && len(dir+"/"+rest+deleted) < unix.PathMax {
 			ghost.Directory, ghost.Name = []byte(dir), []byte(rest)
 		}
 		return

@@ -58,7 +58,8 @@ type Restorer struct {
 	last   []func()     // for Finish
 	fills  []fill       // for fillAll
 
-	attached         attachment // the latest
+	unix             *unixRestore // nil if it has no such sockets
+	attached         attachment   // the latest
 	originals        map[originalKey]*Original
 	sharingListeners map[uint16]int // slots of those with SO_REUSEPORT, by port
 }
@@ -165,8 +166,8 @@ func (rs Restorers) Open(tasks Tasks) error {
 var openSteps = slices.Concat([]func(*Restorer){
 	(*Restorer).openProc, (*Restorer).openPipes, (*Restorer).openEvents, (*Restorer).openPidfds, (*Restorer).restoreIPC,
 	(*Restorer).openNetlink, (*Restorer).openRefusedUDP, (*Restorer).openUDP,
-}, tcpSteps, []func(*Restorer){
-	(*Restorer).openUnix, (*Restorer).setFlags, (*Restorer).lockInFlight, (*Restorer).fillEpolls, (*Restorer).settleTerminals,
+}, tcpSteps, unixSteps, []func(*Restorer){
+	(*Restorer).setFlags, (*Restorer).lockInFlight, (*Restorer).fillEpolls, (*Restorer).settleTerminals,
 })
 
 // FD returns the descriptor, in the shared table, for an ID that Capture.Link or Capture.Mapping gave.

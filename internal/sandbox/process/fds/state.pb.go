@@ -2428,10 +2428,12 @@ type UnixSocket struct {
 	Phase UnixSocket_Phase       `protobuf:"varint,2,opt,name=phase,proto3,enum=forkyard.fds.UnixSocket_Phase" json:"phase,omitempty"`
 	Name  []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"` // sun_path
 	// Whether the name is its own, not one inherited from a listener.
-	Bound           bool         `protobuf:"varint,4,opt,name=bound,proto3" json:"bound,omitempty"`
-	Path            []byte       `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"` // where the socket file is now, unless it is unlinked
-	Attributes      *Attributes  `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Peer            uint32       `protobuf:"varint,7,opt,name=peer,proto3" json:"peer,omitempty"` // 0 if the peer has closed
+	Bound      bool        `protobuf:"varint,4,opt,name=bound,proto3" json:"bound,omitempty"`
+	Path       []byte      `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"` // where the socket file is now, unless it is unlinked
+	Attributes *Attributes `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Peer       uint32      `protobuf:"varint,7,opt,name=peer,proto3" json:"peer,omitempty"` // 0 if the peer has closed
+	// From level 4: as in TCPSocket. Then one of the two was accepted, and the other has no name.
+	PeerContainer   *uint32      `protobuf:"varint,18,opt,name=peer_container,json=peerContainer,proto3,oneof" json:"peer_container,omitempty"`
 	PeerName        []byte       `protobuf:"bytes,8,opt,name=peer_name,json=peerName,proto3" json:"peer_name,omitempty"`
 	PeerCredentials *Credentials `protobuf:"bytes,9,opt,name=peer_credentials,json=peerCredentials,proto3" json:"peer_credentials,omitempty"`
 	Shutdown        uint32       `protobuf:"varint,10,opt,name=shutdown,proto3" json:"shutdown,omitempty"` // 1: receiving, 2: sending
@@ -2525,6 +2527,13 @@ func (x *UnixSocket) GetAttributes() *Attributes {
 func (x *UnixSocket) GetPeer() uint32 {
 	if x != nil {
 		return x.Peer
+	}
+	return 0
+}
+
+func (x *UnixSocket) GetPeerContainer() uint32 {
+	if x != nil && x.PeerContainer != nil {
+		return *x.PeerContainer
 	}
 	return 0
 }
@@ -3885,7 +3894,7 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\fR\x02to\x12\x16\n" +
 	"\x06urgent\x18\x0f \x01(\bR\x06urgent\x12\x1b\n" +
 	"\thop_limit\x18K \x01(\rR\bhopLimit\x12#\n" +
-	"\rtraffic_class\x18L \x01(\rR\ftrafficClass\"\xdd\x05\n" +
+	"\rtraffic_class\x18L \x01(\rR\ftrafficClass\"\x9c\x06\n" +
 	"\n" +
 	"UnixSocket\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x124\n" +
@@ -3896,7 +3905,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x06 \x01(\v2\x18.forkyard.fds.AttributesR\n" +
 	"attributes\x12\x12\n" +
-	"\x04peer\x18\a \x01(\rR\x04peer\x12\x1b\n" +
+	"\x04peer\x18\a \x01(\rR\x04peer\x12*\n" +
+	"\x0epeer_container\x18\x12 \x01(\rH\x00R\rpeerContainer\x88\x01\x01\x12\x1b\n" +
 	"\tpeer_name\x18\b \x01(\fR\bpeerName\x12D\n" +
 	"\x10peer_credentials\x18\t \x01(\v2\x19.forkyard.fds.CredentialsR\x0fpeerCredentials\x12\x1a\n" +
 	"\bshutdown\x18\n" +
@@ -3915,7 +3925,8 @@ const file_internal_sandbox_process_fds_state_proto_rawDesc = "" +
 	"\x04IDLE\x10\x00\x12\r\n" +
 	"\tLISTENING\x10\x01\x12\r\n" +
 	"\tCONNECTED\x10\x02\x12\v\n" +
-	"\aPENDING\x10\x03\"\xf7\a\n" +
+	"\aPENDING\x10\x03B\x11\n" +
+	"\x0f_peer_container\"\xf7\a\n" +
 	"\tTCPSocket\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x05R\x06family\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.forkyard.fds.TCPSocket.PhaseR\x05phase\x12\x14\n" +
@@ -4154,6 +4165,7 @@ func file_internal_sandbox_process_fds_state_proto_init() {
 		(*File_Namespace)(nil),
 		(*File_Gone)(nil),
 	}
+	file_internal_sandbox_process_fds_state_proto_msgTypes[23].OneofWrappers = []any{}
 	file_internal_sandbox_process_fds_state_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_sandbox_process_fds_state_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}

@@ -131,10 +131,14 @@ func (c *Capture) credentials(cred *unix.Ucred) *Credentials {
 
 func (c *Capture) diagnoseUnix(s *unixSocket) error {
 	const headerSize, all = 16, ^uint32(0)
-	answers, err := c.diagnose(ints(unix.AF_UNIX, all, s.inode, showPeer|showPending|showLengths, all, all), false)
-	if errors.Is(err, unix.ENOENT) && len(c.containers) > 1 { // an accepted one is in its client's namespace
-		return notNow(unixAcross)
-	} else if errors.Is(err, unix.ENOENT) {
+	request := ints(unix.AF_UNIX, all, s.inode, showPeer|showPending|showLengths, all, all)
+	answers, err := c.diagnose(request, false)
+	for _, other := range c.containers { // one that was accepted is in its client's network namespace
+		if errors.Is(err, unix.ENOENT) && other != c {
+			answers, err = other.diagnose(request, false)
+		}
+	}
+	if errors.Is(err, unix.ENOENT) {
 		return refuse("a Unix socket from outside the sandbox")
 	} else if err != nil {
 		return err
@@ -281,7 +285,7 @@ func (c *Capture) linkUnix() error {
 		}
 	}
 	for _, s := range c.unix {
-		if s.peerInode == 0 {
+		if s.peerInode == 0 || s.PeerContainer != nil {
 			continue
 		}
 		peer := byInode[s.peerInode]

@@ -20,7 +20,26 @@ type unixRestore struct {
 	hideout  int             // a slot with a directory in memory, or zero
 }
 
-func (r *Restorer) openUnix() {
+// unixSteps make the Unix sockets. Connections come before binding, since the listeners that stand in for the real ones need the same names.
+// Clients are bound last, since one that has closed and still waits to be accepted may have had the same name.
+// Queues come after every socket exists, since any may be in flight.
+var unixSteps = []func(*Restorer){
+	(*Restorer).beginUnix, eachUnix((*unixRestore).create), eachUnix((*unixRestore).join), eachUnix((*unixRestore).joinAcross),
+	eachUnix((*unixRestore).bindServer), eachUnix((*unixRestore).connect), eachUnix((*unixRestore).bind), eachUnix((*unixRestore).fill),
+	eachUnix((*unixRestore).settle), (*Restorer).endUnix,
+}
+
+func eachUnix(step func(*unixRestore, int, *UnixSocket)) func(*Restorer) {
+	return func(r *Restorer) {
+		for slot, file := range r.files {
+			if s := file.GetUnix(); s != nil {
+				step(r.unix, slot, s)
+			}
+		}
+	}
+}
+
+func (r *Restorer) beginUnix() {
 	if !slices.ContainsFunc(r.state.Files, func(f *File) bool { return f.GetUnix() != nil }) {
 		return
 	}
@@ -31,15 +50,13 @@ func (r *Restorer) openUnix() {
 			u.handles[name] = append(u.handles[name], ID(i+1))
 		}
 	}
-	// Connections come before binding, since the listeners that stand in for the real ones need the same names.
-	// Clients are bound last, since one that has closed and still waits to be accepted may have had the same name.
-	// Queues come after every socket exists, since any may be in flight.
-	for _, step := range []func(int, *UnixSocket){u.create, u.join, u.bindServer, u.connect, u.bind, u.fill, u.settle} {
-		for slot, file := range r.files {
-			if s := file.GetUnix(); s != nil {
-				step(slot, s)
-			}
-		}
+	r.unix = u
+}
+
+func (r *Restorer) endUnix() {
+	u := r.unix
+	if u == nil {
+		return
 	}
 	for _, slot := range u.closed {
 		u.discard(slot)
@@ -51,7 +68,7 @@ func (r *Restorer) openUnix() {
 
 func (u *unixRestore) create(slot int, s *UnixSocket) {
 	u.keep(u.socket(unix.AF_UNIX, s.Type, 0), slot)
-	if s.Peer != 0 {
+	if s.Peer != 0 && s.PeerContainer == nil {
 		u.peers[slot] = u.FD(s.Peer)
 	}
 	// Half of a pair keeps its credentials when it is disconnected, or connected elsewhere.
@@ -91,7 +108,7 @@ func (u *unixRestore) as(cred *Credentials, calls func()) {
 
 // join makes the connections in which each side has the other as its peer, or had until it closed.
 func (u *unixRestore) join(slot int, s *UnixSocket) {
-	if s.Phase != UnixSocket_CONNECTED {
+	if s.Phase != UnixSocket_CONNECTED || s.PeerContainer != nil {
 		return
 	}
 	other, peer := u.peers[slot], &UnixSocket{Type: s.Type, Name: s.PeerName}
@@ -276,6 +293,8 @@ func (u *unixRestore) fill(slot int, s *UnixSocket) {
 	sender, connected := u.peers[slot]
 	switch {
 	case len(s.Queue) == 0 || u.orphaned[slot]:
+	case s.PeerContainer != nil:
+		u.fillAcross(s)
 	case connected && (s.Peer == 0 || u.peers[sender] == slot):
 		u.send(sender, nil, s.Queue)
 	case connected:

@@ -95,7 +95,7 @@ func validate(s *State, blobs int) (err error) {
 			}
 		case *File_Unix:
 			u := kind.Unix
-			check(u.Peer == 0 || file(u.Peer).GetUnix() != nil, "Unix peer")
+			check(u.Peer == 0 || u.PeerContainer != nil || file(u.Peer).GetUnix() != nil, "Unix peer")
 			check(len(u.Unaccepted) == 0 || len(u.Unaccepted) == len(u.Pending), "Unix connections")
 			for _, id := range u.Pending {
 				check(id == 0 && len(u.Unaccepted) > 0 || file(id).GetUnix() != nil, "Unix client")
@@ -129,17 +129,21 @@ func validate(s *State, blobs int) (err error) {
 
 // validateAcross checks the references to other containers.
 func validateAcross(s *State, containers []*State) error {
-	isTCP := func(container *uint32, id ID) bool {
-		if container == nil {
-			return true
+	other := func(container *uint32, id ID) *File {
+		if int(*container) >= len(containers) || containers[*container] == s || id == 0 || int(id) > len(containers[*container].GetFiles()) {
+			return nil
 		}
-		return int(*container) < len(containers) && id != 0 && int(id) <= len(containers[*container].Files) && containers[*container].Files[id-1].GetTcp() != nil
+		return containers[*container].Files[id-1]
+	}
+	lacksClient := func(p *TCPSocket_Pending) bool {
+		return p.ClientContainer != nil && other(p.ClientContainer, p.Client).GetTcp() == nil
 	}
 	for _, file := range s.GetFiles() {
-		t := file.GetTcp()
-		lacksClient := func(p *TCPSocket_Pending) bool { return !isTCP(p.ClientContainer, p.Client) }
-		if t != nil && (!isTCP(t.PeerContainer, t.Peer) || slices.ContainsFunc(t.Pending, lacksClient)) {
+		if t := file.GetTcp(); t != nil && (t.PeerContainer != nil && other(t.PeerContainer, t.Peer).GetTcp() == nil || slices.ContainsFunc(t.Pending, lacksClient)) {
 			return fmt.Errorf("%w: a TCP peer in another container", ErrInvalid)
+		}
+		if u := file.GetUnix(); u != nil && u.PeerContainer != nil && (u.Type == unix.SOCK_DGRAM || u.hasRights() || other(u.PeerContainer, u.Peer).GetUnix() == nil) {
+			return fmt.Errorf("%w: a Unix peer in another container", ErrInvalid)
 		}
 	}
 	return nil
