@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
@@ -74,6 +73,29 @@ func (all containers) site(index int) fds.Site {
 	return site
 }
 
+// circles returns each process.Container.Circle. A volume joins two containers, and so does a network namespace, by its abstract Unix sockets.
+func (all containers) circles() []int {
+	circles := make([]int, len(all))
+	for i, c := range all {
+		circles[i] = i
+		for k, other := range all[:i] {
+			hasToo := func(m *ContainerState_Mount) bool {
+				return slices.ContainsFunc(other.Mounts, func(theirs *ContainerState_Mount) bool { return theirs.Volume == m.Volume })
+			}
+			if all.networkOwner(k) != all.networkOwner(i) && !slices.ContainsFunc(c.Mounts, hasToo) {
+				continue
+			}
+			joined := circles[k]
+			for n := range i {
+				if circles[n] == joined {
+					circles[n] = i
+				}
+			}
+		}
+	}
+	return circles
+}
+
 func (all containers) describe(index int) jail.Container {
 	c, site := all[index], all.site(index)
 	described := jail.Container{Hostname: c.Hostname, Root: api.ContainerRoot(c.Name), Network: site.Network, Address: site.Address}
@@ -102,8 +124,9 @@ func (l *launcher) openProcesses(r *run) (err error) {
 	inits := []process.Container{{InitPID: r.jail.PID(), Site: fds.Alone}}
 	if len(s.containers) > 0 {
 		inits = nil
+		circles := s.containers.circles()
 		for i, c := range s.containers {
-			inits = append(inits, process.Container{Name: c.Name, InitPID: jails[i].PID(), Site: s.containers.site(i)})
+			inits = append(inits, process.Container{Name: c.Name, InitPID: jails[i].PID(), Site: s.containers.site(i), Circle: circles[i]})
 		}
 	}
 	if r.processes, err = process.OpenContainers(inits, r.memory); err != nil {
@@ -123,22 +146,20 @@ func (l *launcher) openProcesses(r *run) (err error) {
 	return nil
 }
 
-// asIn returns them with their mounts where those are now, in a jail whose threads are stopped.
-func (all containers) asIn(j *jail.Jail) (now containers, err error) {
-	for i, c := range all {
-		mounts, err := j.Containers()[i].Mounts()
+// noteMounts finds where its containers' mounts are now, while r's programs do not run. The caller holds the whole gate.
+func (s *Sandbox) noteMounts(r *run) error {
+	for i, c := range s.containers {
+		mounts, err := r.jail.Containers()[i].Mounts()
 		if errors.Is(err, jail.ErrUnmounted) {
-			return nil, &process.UncapturableError{What: "the container " + c.Name + " has lost its " + err.Error()}
+			return &process.UncapturableError{What: "the container " + c.Name + " has lost its " + err.Error()}
 		} else if err != nil {
-			return nil, err
+			return err
 		}
-		c = proto.CloneOf(c)
 		for k, m := range mounts {
 			c.Mounts[k].Path = []byte(m.Target)
 		}
-		now = append(now, c)
 	}
-	return now, nil
+	return nil
 }
 
 // openedOnDisk returns the paths of the disk that a restore opens or mounts on, given those that it opens in each container.

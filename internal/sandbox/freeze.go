@@ -67,12 +67,10 @@ func (cs *captures) freeze(ctx context.Context, r *run, sink pack.Sink, askedIdl
 		f.thaw()
 		return nil, err
 	}
-	now, err := s.containers.asIn(r.jail)
-	if err != nil {
+	if err := s.noteMounts(r); err != nil {
 		f.thaw()
 		return nil, err
 	}
-	s.containers = now
 	return f, nil
 }
 

@@ -63,6 +63,7 @@ func (l *launcher) retire(r *run) {
 	s.Resources.cpuMicros += used
 	s.mu.Unlock()
 	r.jail.Kill()
+	_ = s.noteMounts(r) // for a capture of its files alone, which can do with where they were
 	s.commands.Disconnect()
 	s.services.Disconnect()
 	// Waiting lets the next run take the same file locks, and the host count the memory as free.

@@ -95,8 +95,11 @@ type Jail struct {
 	// locksCores is as its zygote's, or false.
 	locksCores bool
 
-	// members are the jails that it holds. Those have the other fields.
-	members   []*Jail
+	// members are the jails that it holds.
+	members []*Jail
+	// mountNamespace keeps their volumes mounted after a kill. Or else a call on files that is under way would see what lies beneath.
+	mountNamespace *os.File
+	// These are a container's.
 	holder    *Jail
 	container Container
 	view      view
@@ -318,6 +321,7 @@ func (j *Jail) free() error {
 	for _, c := range j.members {
 		c.view.close()
 	}
+	_ = j.mountNamespace.Close() // it may be nil
 	var err error
 	for _, c := range j.withInits() {
 		if c.pidfd != nil {

@@ -62,9 +62,14 @@ func (j *Jail) attachDisk(ctx context.Context, disk int) error {
 	if err := j.MapMount(disk, true); err != nil {
 		return err
 	}
+	namespace, err := tracee.Open(j.pid, "ns/mnt", unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	j.mountNamespace = os.NewFile(uintptr(namespace), "mounts")
 	t := j.factory.newTable()
 	t.privileged("attach disk", unix.SYS_MOVE_MOUNT, t.pass(disk), "", unix.AT_FDCWD, "root", unix.MOVE_MOUNT_F_EMPTY_PATH)
-	_, err := j.control.run(ctx, t, nil)
+	_, err = j.control.run(ctx, t, nil)
 	return err
 }
 

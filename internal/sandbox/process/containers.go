@@ -18,6 +18,8 @@ type Container struct {
 	Name    string
 	InitPID int
 	Site    fds.Site
+	// Containers whose Circles differ can have no file in common, not even by passing it on.
+	Circle int
 }
 
 // Containers returns the Sandbox of each container, in order.

@@ -51,7 +51,7 @@ func ServeCopyUp(up CopyUp, answer func(unix.Errno)) {
 		return
 	}
 	s := found.(*Sandbox)
-	held := s.holdOn(ino)
+	held := s.holdOn(ino, func(other *Sandbox) bool { return other.circle == s.circle })
 	var unprepared *os.File
 	if up.Sparse {
 		if unprepared = s.unpreparedFile(up); unprepared != nil {
@@ -224,7 +224,7 @@ func isHostsTrouble(unstopped error) bool {
 
 // CopiedUp is ServeCopyUp for a file that the caller has itself opened for writing, and not yet written.
 func (s *Sandbox) CopiedUp(ctx context.Context, ino uint64) error {
-	held := s.holdOn(ino)
+	held := s.holdOn(ino, func(*Sandbox) bool { return true })
 	if held == notHeld {
 		return nil
 	}
@@ -261,12 +261,14 @@ func (h hold) refusal() unix.Errno {
 	return 0
 }
 
-// holdOn runs at every copy-up.
-func (s *Sandbox) holdOn(ino uint64) (most hold) {
+// holdOn runs at every copy-up, so it looks only in the containers that may have the file.
+func (s *Sandbox) holdOn(ino uint64, mayHave func(*Sandbox) bool) (most hold) {
 	s.scanning.Lock()
 	defer s.scanning.Unlock()
 	for _, c := range s.containers {
-		most = max(most, c.ownHoldOn(ino))
+		if mayHave(c) {
+			most = max(most, c.ownHoldOn(ino))
+		}
 	}
 	return most
 }

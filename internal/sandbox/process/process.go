@@ -113,6 +113,7 @@ type Sandbox struct {
 	index     int // in containers
 	name      string
 	site      fds.Site
+	circle    int
 	init      int
 	namespace uint64 // inode of the pid namespace
 	disk      atomic.Pointer[Disk]
@@ -218,7 +219,7 @@ func OpenContainers(containers []Container, memory *pager.Group) (*Sandbox, erro
 		if err != nil {
 			return nil, err
 		}
-		w.containers = append(w.containers, &Sandbox{whole: w, index: i, name: c.Name, site: c.Site, init: c.InitPID, namespace: namespace})
+		w.containers = append(w.containers, &Sandbox{whole: w, index: i, name: c.Name, site: c.Site, circle: c.Circle, init: c.InitPID, namespace: namespace})
 	}
 	w.life, w.endLife = context.WithCancel(context.Background())
 	w.gate.changed.L = &w.gate.mu
