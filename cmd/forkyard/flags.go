@@ -26,7 +26,7 @@ import (
 
 const (
 	storeUsage      = "a directory, or s3://[KEY:SECRET@]HOST:PORT[,HOST:PORT]/BUCKET[?tls=0&region=NAME&credentials=role|/FILE]"
-	newClusterUsage = "found a cluster in an empty etcd, although the store holds another"
+	newClusterUsage = "create a new cluster in an empty etcd, although the store holds another"
 	capacityUsage   = "how much the cluster may store, before replication (default: no limit)"
 )
 

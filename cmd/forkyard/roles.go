@@ -158,7 +158,7 @@ func janitorCommand() *cobra.Command {
 	return cmd
 }
 
-const tryEveryUsage = "restore every capture on trial, even if one of its shape has been; that doubles the CPU time of a small sandbox's pause"
+const tryEveryUsage = "check every capture with a trial restore, even if one with the same structure has passed; that doubles the CPU time of a small sandbox's pause"
 
 type hostFlags struct {
 	roleFlags

@@ -52,7 +52,7 @@ type exitStatus int
 func (e exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(e)) }
 
 var advice = map[api.Failure_Kind]string{
-	api.Refused:         "Nothing happened. Try again later, wait for room with --queue, or free some; `forkyard status` shows the hosts.",
+	api.Refused:         "Nothing happened. Try again later, wait for capacity with --queue, or free some; `forkyard status` shows the hosts.",
 	api.Unavailable:     "Check FORKYARD_URL and `forkyard status`, then try again.",
 	api.SandboxLost:     "`forkyard resume ID` returns it to its last acknowledged state.",
 	api.CommandTimeout:  "Raise --timeout, or leave the command running with --detach.",

@@ -83,8 +83,8 @@ func forgetCommand() *cobra.Command {
 func gcCommand() *cobra.Command {
 	req := &api.CollectRequest{}
 	cmd := &cobra.Command{Use: "gc", Short: "Expire, compact and collect garbage now", Args: cobra.NoArgs}
-	cmd.Flags().BoolVar(&req.Hold, "hold", false, "instead, delete and compact nothing from now on, so that the store can be copied")
-	cmd.Flags().BoolVar(&req.Release, "release", false, "instead, end a hold")
+	cmd.Flags().BoolVar(&req.Hold, "hold", false, "instead, lock garbage collection and compaction, so that the store can be copied")
+	cmd.Flags().BoolVar(&req.Release, "release", false, "instead, release the lock that --hold took")
 	cmd.MarkFlagsMutuallyExclusive("hold", "release")
 	return define(cmd, func(ctx context.Context, s *session, _ []string) error {
 		if req.Hold || req.Release {
@@ -148,7 +148,7 @@ func fsckCommand() *cobra.Command {
 		rows = append(rows, row(fmt.Sprintf("Checked %s: %s live of %s stored; %d missing, %d damaged, %d awaiting collection",
 			plural(int(res.Roots), "root", "roots"), size(res.LiveBytes), size(res.StoredBytes), len(res.Missing), len(res.Damaged), len(res.Leaked))))
 		if res.AwaitsTakeOver {
-			rows = append(rows, row("etcd was restored, so nothing runs until `forkyard fsck --take-over`. Do not give that in a drill on the real store."))
+			rows = append(rows, row("etcd was restored, so nothing runs until `forkyard fsck --take-over`. Never run that in a restore test that uses the production store."))
 		}
 		return errors.Join(err, s.print(object(res), rows...))
 	})

@@ -88,7 +88,7 @@ func startFlags(cmd *cobra.Command) func() client.Options {
 	flags.StringVarP(&spec.User, "user", "u", "", "the user that its commands run as")
 	flags.StringVarP(&spec.Workdir, "workdir", "w", "", "the directory that its commands start in")
 	// Off by default: Spec.still_between_calls in api/yard.proto says why.
-	still := flags.Bool("still", false, "let it stand still between calls, so that it can always be parked")
+	still := flags.Bool("still", false, "allow its processes to be suspended between calls, so that it can always be parked")
 	// Off by default: ForkRequest.or_files_only in api/yard.proto says why.
 	flags.BoolVar(&o.OrFilesOnly, "or-files-only", false, "start without the saved processes if they cannot be restored")
 	serviceFlags(cmd, &spec.Services, "an HTTP server that is http://NAME inside, and whose requests outlive a pause")
@@ -112,6 +112,6 @@ func startFlags(cmd *cobra.Command) func() client.Options {
 
 func placementFlags(cmd *cobra.Command, o *client.Options) {
 	cmd.Flags().StringVar(&o.Host, "host", "", "run on this host")
-	cmd.Flags().DurationVar(&o.Queue, "queue", 0, "wait this long for room before being refused")
+	cmd.Flags().DurationVar(&o.Queue, "queue", 0, "wait this long for capacity before being refused")
 	_ = cmd.RegisterFlagCompletionFunc("host", complete(hostNames))
 }

@@ -71,7 +71,7 @@ func unlessCut(stream interface{ Err() error }, err error) error {
 // A ticket shows that an attempt has arrived in time. A proxy can still hold it up afterwards, by not reading its reply or
 // by keeping back the rest of its body. These two end such an attempt before its key can be forgotten.
 
-var errHeldUp = api.Errorf(api.Unavailable, "the request has been held up for so long that another attempt may have been answered")
+var errHeldUp = api.Errorf(api.Unavailable, "the request was delayed for so long that another attempt may have been answered")
 
 // cancelIfUnread returns a send that cancels its call once it has been blocked for that long.
 func cancelIfUnread[T any](send func(*T) error, patience time.Duration, cancel context.CancelCauseFunc) func(*T) error {

@@ -283,7 +283,7 @@ func (g *Gateway) hostOf(record *ledger.Sandbox, owner ledger.Status) (*peer, er
 	case record.Failed != nil && !record.Destroyed: // it ended before its host did, perhaps by its own fault
 		return nil, record.Check(0)
 	case owner.State == ledger.Dead:
-		return nil, api.Errorf(api.Unavailable, "host %s has stopped answering, and its last term is being waited out", owner.Name)
+		return nil, api.Errorf(api.Unavailable, "host %s has stopped answering, and its lease has not expired yet", owner.Name)
 	case record.Destroyed:
 		return nil, orNotFound(ledger.ErrNotFound, "sandbox", record.ID)
 	}

@@ -24,7 +24,7 @@ func bootTime() time.Duration {
 	return time.Duration(clock.Nano())
 }
 
-var errStoodStill = errors.New("the gateway has stood still for minutes, and drops the calls that have waited for it")
+var errStoodStill = errors.New("the gateway was suspended for minutes, and drops the calls that waited for it")
 
 // stillness needs check to be called all the time, as watchContact does.
 type stillness struct {

@@ -333,7 +333,7 @@ func (h *Host) renew() {
 			case errors.Is(err, ledger.ErrDead):
 				h.die(err)
 			case h.life.Err() == nil:
-				slog.Warn("cannot renew the incarnation", "error", err)
+				slog.Warn("cannot renew the host's lease", "error", err)
 			}
 			h.renewals.Add(1)
 		}

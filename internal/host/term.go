@@ -195,7 +195,7 @@ func (h *Host) extendOnce() {
 	}
 	sent, term := warden.Now(), h.term.enrolment.Term()
 	if err := h.term.enrolment.Extend(ctx); err != nil {
-		slog.Warn("cannot extend the term through the store", "error", err)
+		slog.Warn("cannot extend the lease through the store", "error", err)
 	} else if h.sinceRenewal() < ledger.LongestExtension { // the machine may have slept
 		if err := h.given.Fence.Extend(sent, term); err != nil {
 			h.die(fmt.Errorf("fence: %w", err))

@@ -170,7 +170,7 @@ func (j *Janitor) Run(parent context.Context) error {
 		return tick(ctx)
 	})
 	every("handing on ages", expiryInterval, 0, j.handOnAges())
-	every("watching etcd's room", expiryInterval, 0, j.noteRefusals)
+	every("watching etcd's free space", expiryInterval, 0, j.noteRefusals)
 	ifFirst("expiry", expiryInterval, 0, j.expire)
 	ifFirst("snapshots' expiry", expiryInterval, 0, j.expireSnapshots)
 	ifFirst("runs", expiryInterval, 0, j.tendRuns())

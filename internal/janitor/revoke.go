@@ -81,7 +81,7 @@ func (f *failover) revokeAll(ctx context.Context, list []ledger.Status) {
 		ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
 		defer cancel()
 		if err := f.revoke(ctx, revocations); err != nil {
-			slog.Warn("janitor: no host can be fenced until its term is revoked in the store", "err", err)
+			slog.Warn("janitor: no host can be fenced until its lease is revoked in the store", "err", err)
 		}
 	}()
 }

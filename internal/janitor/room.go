@@ -43,7 +43,7 @@ func (c *compaction) settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 	defer cancel()
 	if err := c.reserve(ctx, 0); err != nil && !errors.Is(err, ledger.ErrFull) {
-		slog.Warn("janitor: giving back a compaction's room", "err", err) // or else the next one does
+		slog.Warn("janitor: releasing the capacity that a compaction reserved", "err", err) // or else the next one does
 	}
 }
 

@@ -39,14 +39,14 @@ func (j *Janitor) tendRuns() func(context.Context) error {
 		lapses = map[version]lapse{}
 		for _, run := range runs {
 			if run.Over(j.clock) {
-				slog.Info("janitor: removing a run whose lease has lapsed", "run", run.Name)
+				slog.Info("janitor: removing a run whose lease has expired", "run", run.Name)
 				if failure := j.ledger.RemoveRun(ctx, run); !errors.Is(failure, ledger.ErrConflict) {
 					err = errors.Join(err, failure)
 				}
 			} else if run.Lapsed(j.clock) {
 				l, known := before[version{run.Name, run.Rev}]
 				if !known {
-					slog.Info("janitor: pausing a run whose lease has lapsed", "run", run.Name)
+					slog.Info("janitor: pausing a run whose lease has expired", "run", run.Name)
 					l.since = time.Now()
 				}
 				if time.Now().After(l.next) {

@@ -108,7 +108,7 @@ func (l *Ledger) setRun(ctx context.Context, name string, edit func(was Run, ch 
 		switch {
 		case err != nil:
 		case was.record.Ending:
-			err = fmt.Errorf("%w: run %q has lapsed, and is being removed", ErrUnavailable, name)
+			err = fmt.Errorf("%w: the lease of run %q has expired, and the run is being removed", ErrUnavailable, name)
 		case was.Rev == 0 && next != nil:
 			err = l.Space.CheckSpace()
 		}

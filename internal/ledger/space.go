@@ -187,7 +187,7 @@ func (sp *Space) refusalLocked(bytes int64, n need) error {
 	case sp.seen.Spent:
 		return errNoSpace
 	case sp.seen.Quota > 0 && wanted > sp.seen.Quota/3*int64(n):
-		return fmt.Errorf("%w: etcd would hold %d of its %d MiB, and must keep room for pauses; delete sandboxes or snapshots, give them smaller labels and variables, or wait some minutes for its history to be compacted",
+		return fmt.Errorf("%w: etcd would hold %d of its %d MiB, and must keep space for pauses; delete sandboxes or snapshots, give them smaller labels and variables, or wait some minutes for its history to be compacted",
 			ErrFull, wanted>>20, sp.seen.Quota>>20)
 	}
 	return nil

@@ -34,7 +34,7 @@ const (
 )
 
 // ErrRevoked says that only etcd can renew the term.
-var ErrRevoked = errors.New("the host is not enrolled in the store, or a janitor has revoked that")
+var ErrRevoked = errors.New("the host has no lease in the store, or a janitor has revoked it")
 
 func folderOf(id IncarnationID) string { return termPrefix + string(id) + "/" }
 

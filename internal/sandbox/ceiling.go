@@ -140,7 +140,7 @@ func (g *guard) report(private uint64) {
 			continue
 		}
 		if s.Resources.Memory().Private > private/2 {
-			g.endStalls = append(g.endStalls, s.stalls.Begin(stall.Own, "it has most of its host's memory, and that is spent"))
+			g.endStalls = append(g.endStalls, s.stalls.Begin(stall.Own, "it has most of its host's memory, and none is left"))
 		}
 	}
 	for _, s := range g.order {

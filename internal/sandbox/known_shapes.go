@@ -18,7 +18,7 @@ const (
 	recheckEvery = 32
 	mostShapes   = 1 << 14
 	// ShapeAlarm is logged when a capture of a known shape has failed its trial.
-	ShapeAlarm = "a capture has failed its trial although one of its shape had passed; this host now tries every capture. Please report it"
+	ShapeAlarm = "a capture has failed its trial restore although one with the same structure had passed; this host now tries every capture. Please report it"
 )
 
 // knownShapes is safe for concurrent use, and its zero value knows none. The lock is a leaf.

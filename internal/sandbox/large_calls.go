@@ -74,7 +74,7 @@ func (rt *Runtime) AwaitedRoom() (memory, disk uint64) {
 func (s *Sandbox) admitLargeCall(call process.LargeCall, wait func() bool) (done func()) {
 	rt, endStall := s.rt, func() {}
 	defer func() { endStall() }()
-	report := sync.OnceFunc(func() { endStall = s.stalls.Begin(stall.Host, "its host has no room for a large read or write") })
+	report := sync.OnceFunc(func() { endStall = s.stalls.Begin(stall.Host, "its host has no capacity for a large read or write") })
 	reported := func() bool {
 		report()
 		return wait()

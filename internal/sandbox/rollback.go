@@ -18,7 +18,7 @@ func (rt *Runtime) TryRollback(ctx context.Context, root snapshot.Root, spec *ap
 	case willNotRestore(err):
 		return err
 	case errors.Is(err, errNoRoom):
-		return api.Errorf(api.Refused, "the host has no room to try whether the snapshot restores, so the sandbox is as it was; ask again, or with `force`")
+		return api.Errorf(api.Refused, "the host has no capacity for a trial restore of the snapshot, so the sandbox is unchanged; try again, or pass `force`")
 	}
 	return api.Errorf(api.Unavailable, "the trial of the snapshot was spoilt, so the sandbox is as it was: %v", err)
 }

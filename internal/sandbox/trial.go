@@ -38,7 +38,7 @@ const (
 
 // Untried says why a capture was not restored on trial. It is empty if it was, or had no processes to restore.
 func (t Trial) Untried() string {
-	return map[Trial]string{NoRoom: "its host had no room for that", HostFault: "a fault of its host spoilt the trial"}[t]
+	return map[Trial]string{NoRoom: "its host had no capacity for that", HostFault: "a fault of its host interrupted the trial"}[t]
 }
 
 // A trialKind says what will become of the capture: children, a wake, a resume, or a rollback. A graft is tried as the last.
@@ -74,7 +74,7 @@ var (
 	errKnownShape = errors.New("a capture of its shape has been restored")
 
 	trialCounts = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "forkyard_trial_restores_total", Help: "Captures that were restored on trial, had the shape of one that was, were refused for failing that, or went untried, and why.",
+		Name: "forkyard_trial_restores_total", Help: "Captures that passed a trial restore, had the structure of one that had, were refused for failing it, or were not checked, and why.",
 	}, []string{"outcome"})
 )
 

@@ -21,7 +21,7 @@ const (
 )
 
 var (
-	errNoRoom = errors.New("the host has no room for a trial")
+	errNoRoom = errors.New("the host has no capacity for a trial restore")
 	errNoDisk = fmt.Errorf("%w on its disk", errNoRoom)
 )
 
@@ -91,6 +91,6 @@ func (t *trials) deferForRoom(ctx context.Context, need trialRoom, kind trialKin
 	}
 	return (&api.Failure{
 		Kind: api.Refused, RetryAfter: durationpb.New(time.Second),
-		Message: "the host has no room just now to try whether this save can be restored",
+		Message: "the host has no capacity just now for a trial restore of this save",
 	}).Err()
 }

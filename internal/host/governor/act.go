@@ -272,7 +272,7 @@ func (h *hold) overdue() error {
 	if h.selfInflicted {
 		kind = api.LimitExceeded
 	}
-	return api.Errorf(kind, "the sandbox has been held for over %v, as %s; its commands go on once there is room", longestWait, h)
+	return api.Errorf(kind, "the sandbox has been throttled for over %v, as %s; its commands continue once there is capacity", longestWait, h)
 }
 
 func (h *hold) String() string {

@@ -219,7 +219,7 @@ func (g *Governor) AwaitRelease(ctx context.Context, s *sandbox.Sandbox) error {
 	case <-s.Done():
 		return s.Err()
 	case <-timer.C:
-		return Refusal("the sandbox is held, as %s", held)
+		return Refusal("the sandbox is throttled, as %s", held)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -26,7 +26,7 @@ var (
 		Name: "forkyard_policy_actions_total", Help: "What the host has done to stay within its memory, disk and cores, and why.",
 	}, []string{"action", "reason", "outcome"})
 	requests = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "forkyard_policy_requests_total", Help: "Requests for room or for a turn, and why they were delayed or refused.",
+		Name: "forkyard_policy_requests_total", Help: "Requests for capacity or for a turn to run, and why they were delayed or refused.",
 	}, []string{"request", "reason", "outcome"})
 	waited = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "forkyard_policy_wait_seconds_total", Help: "How long those requests have waited, by their last reason.",

@@ -32,7 +32,7 @@ type backstop struct {
 	ended                      chan error
 }
 
-var errBackstop = errors.New("the backstop has ended, as it does if the term runs out and the warden has not frozen the sandboxes in time")
+var errBackstop = errors.New("the backstop has ended, as it does if the lease expires and the warden has not frozen the sandboxes in time")
 
 // startBackstop leaves it in the warden's cgroup, where the host's own limit on memory cannot stall it. Close it even after an error.
 func startBackstop(config Config, groups *groups) (*backstop, error) {

@@ -111,9 +111,9 @@ func enforce(daemon, backstop *os.File, sandboxes *cgroup.Group, wedgedAfter tim
 			if err = sandboxes.Freeze(); err == nil {
 				err = errors.Join(send(backstop, allFrozen), send(daemon, takeOver))
 			}
-			slog.Warn("the host's term has run out: freezing its sandboxes")
+			slog.Warn("the host's lease has expired: freezing its sandboxes")
 		case !expired && frozen && takenOver:
-			slog.Info("the host's term is renewed: thawing its sandboxes")
+			slog.Info("the host's lease is renewed: thawing its sandboxes")
 			if err = errors.Join(backstop.SetReadDeadline(time.Now().Add(wedgedAfter)), arm(backstop, deadline)); err == nil {
 				err = sandboxes.Thaw()
 			}

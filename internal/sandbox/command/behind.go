@@ -32,7 +32,7 @@ const (
 	// timeoutCode is that of timeout(1).
 	timeoutCode = 124
 
-	copiesDropped = "its host had no room for its workers' copies of their memory"
+	copiesDropped = "its host had no capacity for its workers' copies of their memory"
 	timerFellDue  = ", and a timer of its own fell due before it had caught up"
 )
 

@@ -14,7 +14,7 @@ import (
 // to have got on. So their time is owed: the next call waits until they have had it, or have nothing left to do in it.
 // If too much is owed, that is a fault. See journal/bugs/displaced-job.md.
 
-const stoodStill = "its host moved it to storage, where it stood still for too long to catch up"
+const stoodStill = "its host moved it to storage, where it was suspended for too long to catch up"
 
 // Even an idle program runs for a moment after a restore, which on a busy host may take long.
 const settlingCPU, settlingTime = 200 * time.Millisecond, 10 * time.Second

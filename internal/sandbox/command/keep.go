@@ -45,7 +45,7 @@ func (o *output) withhold(keep *api.Keep, data []byte) []byte {
 // checkTail fails a command for which the spool has not kept the whole of a tail.
 func (c *CommandState) checkTail(o *OutputState, tail []byte) {
 	if uint64(len(tail)) < min(o.Withheld, c.Keep.GetTail()) && c.Failure == nil {
-		c.Failure = &api.Failure{Kind: api.Interrupted, Message: "the command's host had no room to keep the end of its output"}
+		c.Failure = &api.Failure{Kind: api.Interrupted, Message: "the command's host had no space to keep the end of its output"}
 	}
 }
 

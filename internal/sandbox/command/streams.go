@@ -254,7 +254,7 @@ func (t *Table) feed(c *command, file *os.File) {
 	}
 }
 
-const inputLost = "the command was killed, as its host had no room to keep its input"
+const inputLost = "the command was killed, as its host had no space to keep its input"
 
 // writeLocked writes some of a command's pending input, or else waits until its pipe has room.
 func (t *Table) writeLocked(c *command, file *os.File) {

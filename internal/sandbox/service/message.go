@@ -11,7 +11,7 @@ import (
 
 var (
 	errTooLarge = fmt.Errorf("a sandbox's open requests and their answers may take %d MiB together", maxBytes>>20)
-	errLost     = errors.New("its host had no room to keep a request to a service, or the answer")
+	errLost     = errors.New("its host had no space to keep a request to a service, or the answer")
 )
 
 // A message is a request or an answer as it is on the wire. It counts against its table's limit until it is dropped.

@@ -62,7 +62,7 @@ func (t *Tracker) lock() time.Time {
 	now := time.Now()
 	if !t.lastBeat.IsZero() && now.Sub(t.lastRan) > LeastSilence {
 		t.chargeLateBeatLocked(t.lastRan)
-		silence := &hold{Silence, "its host stood still"}
+		silence := &hold{Silence, "its host was suspended"}
 		t.standstills++
 		t.silentFrom, t.silentUntil = t.lastRan, now
 		for a := range t.accounts {

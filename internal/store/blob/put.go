@@ -56,7 +56,7 @@ func (s *s3Store) Put(ctx context.Context, name string, data []byte) error {
 	return describe("put", name, err)
 }
 
-var errTriesFailed = errors.New("its tries have failed")
+var errTriesFailed = errors.New("all its attempts have failed")
 
 // IsUnanswered reports whether a Put has only run out of its time, before CallTimeout and with no try that failed. The store may just be busy.
 func IsUnanswered(err error) bool {

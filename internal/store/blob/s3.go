@@ -159,7 +159,7 @@ func openS3(ctx context.Context, rest string) (Store, error) {
 			}
 		}
 		if err == nil && !exists {
-			slog.Warn("the bucket does not exist, and is being made; if you meant another, stop and mend the store's URL", "bucket", s.bucket)
+			slog.Warn("the bucket does not exist, and is being made; if you meant another, stop and correct the store's URL", "bucket", s.bucket)
 			err = c.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{Region: cfg.region})
 		}
 		if errorCode(err) == minio.BucketAlreadyOwnedByYou {

@@ -34,7 +34,7 @@ async def stall(cluster, box):
 async def test_stalled_host_interrupts_and_stops_the_deadline(cluster, box):
     command = asyncio.create_task(box.exec(SCRIPT, timeout=1.9))
     await stall(cluster, box)
-    with pytest.raises(forkyard.Interrupted, match="stood still") as caught:
+    with pytest.raises(forkyard.Interrupted, match="was suspended") as caught:
         await command
     result = caught.value.result
     assert (result.exit_code, result.stdout) == (3, "done\n")

@@ -169,12 +169,12 @@ class AsyncClient(Uncopied):
             env, user, cwd: Defaults for its commands.
             network: True opens egress, and a list opens those addresses, ranges and host names.
                 It is closed by default.
-            still_between_calls: Let its processes stand still between calls, so that it can always be parked.
+            still_between_calls: Allow its processes to be suspended between calls, so that it can always be parked.
             services: URLs, or `Service`s, by name. Each is `http://NAME` inside, whatever the network. An open
                 request outlives a pause or a fork, by being sent again; its answer arrives once it is whole.
             save_every: Save it between calls once it has changed and its last save is that many seconds old.
             host: Overrides placement.
-            queue: Seconds to wait for room before raising Refused.
+            queue: Seconds to wait for capacity before raising Refused.
             auth: A user name and a password to pull with, in place of the cluster's.
         """
         if compose is not None and (image or files or mounts):

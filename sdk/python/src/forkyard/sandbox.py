@@ -457,7 +457,7 @@ class AsyncSandbox(Uncopied):
             replay: Make the lost calls again, and raise Diverged if an exit code or an output differs. The last ones
                 that got no answer are left for you to repeat. It is Invalid for a sandbox that has had a network,
                 a service or a forwarded port.
-            queue: Seconds to wait for room before raising Refused.
+            queue: Seconds to wait for capacity before raising Refused.
         """
         return await self._recovery.run(self, replay, queue)
 
