@@ -107,7 +107,9 @@ await() {
 }
 
 if [[ ${1:-} == build ]]; then
-	cd "$here/.." && exec go build -o "$etcd" go.etcd.io/etcd/server/v3
+	cd "$here/.."
+	go build -o "$(dirname "$etcd")/etcdutl" go.etcd.io/etcd/etcdutl/v3
+	exec go build -o "$etcd" go.etcd.io/etcd/server/v3
 fi
 (($# >= 2)) || die "usage: $0 build | DIR up|create|start|run|stop|replace|wait|url [NAME...]"
 etcd=$(realpath -m "$etcd")
