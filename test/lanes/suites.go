@@ -71,6 +71,8 @@ var (
 	clusterReads   = []string{product}
 	pythonReads    = []string{product, sdk}
 	frameworkReads = []string{product, sdk, "docs/harbor.md", "docs/inspect.md", "docs/verifiers.md"}
+	// guides has what test_manual.py and test_train.py run.
+	guides = []string{"examples", "README.md", "docs/training.md", "docs/scoring.md", "docs/preemption.md", "docs/deploy.md", "docs/upgrade.md", "docs/backup.md"}
 )
 
 // A test belongs to the first suite that takes it.
@@ -84,14 +86,14 @@ var suites = []*suite{
 	{name: "units", lanes: 4, cores: 2, needs: goNeeds, packages: []string{"api/...", "client/...", "cmd/...", "internal/...", "scripts/...", "test/docs", "test/faults/...", "test/lanes"}, flags: race},
 	{name: "e2e", lanes: 2, cores: 4, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/e2e"}, flags: race},
 	{name: "attack", lanes: 1, cores: 4, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/attack"}, flags: race},
-	{name: "programs", lanes: 2, cores: 4, needs: clusterNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
+	{name: "programs", lanes: 2, cores: 4, needs: clusterNeeds, reads: []string{product, "docs/process-state.md", "docs/known-issues.md", "docs/rare-issues.md"}, packages: []string{"test/programs", "test/parity", "test/random"}, flags: race},
 	{name: "upgrade", lanes: 3, cores: 4, needs: []string{"binary", "base", "cluster", "venv", "released"}, reads: []string{product, "scripts/released.sh"}, packages: []string{"test/upgrade"}, flags: race},
 	{name: "bugs", cores: 2, needs: clusterNeeds, reads: clusterReads, packages: []string{"test/bugs", "test/device", "test/scale", "test/soak"}, flags: race},
 	{name: "cost", lanes: 1, cores: 2, needs: goNeeds, reads: clusterReads, packages: []string{"test/cost"}},
 
 	{name: "verifiers", cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/test_verifiers.py", markers: "not known", venv: verifiersVenv},
 	{name: "frameworks", cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "not known", venv: harborVenv},
-	{name: "python", cores: 2, needs: pythonNeeds, reads: pythonReads, python: "tests/", markers: "not known", venv: sdkVenv},
+	{name: "python", cores: 2, needs: append([]string{"etcd"}, pythonNeeds...), reads: slices.Concat(pythonReads, guides), python: "tests/", markers: "not known", venv: sdkVenv},
 
 	{name: "fixed-go", tier: inCI, cores: 2, needs: clusterNeeds, reads: clusterReads, packages: []string{"..."}, constraint: "known", flags: []string{"-tags", "known"}, apart: true},
 	{name: "fixed-frameworks", tier: inCI, cores: 2, needs: frameworkNeeds, reads: frameworkReads, python: "tests/frameworks/", markers: "known and not bug", venv: harborVenv},
