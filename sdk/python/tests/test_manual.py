@@ -77,9 +77,10 @@ def test_command_line(page, expected, tmp_path):
 @pytest.mark.timeout(900)
 def test_deploy_back_up_restore_and_upgrade(elsewhere, directory):
     # The guide's ports are fixed, so this cluster has an address of loopback to itself.
-    address = f"127.79.{random.randrange(256)}.{random.randrange(1, 255)}"
+    address = f"127.80.{random.randrange(256)}.{random.randrange(1, 255)}"
     settings = {
         "GATEWAY_NAMES": address,
+        "GATEWAY_URLS": f"http://{address}:7780",
         "ETCD_NAMES": address,
         "ETCD_MEMBERS": f"node1=https://{address}:2380",
         "FORKYARD_ETCD": f"https://{address}:2379",
