@@ -16,3 +16,8 @@ so the pages were short and could not be read. No page said "copy-on-write", and
 
 **The tests.** `test_manual.py` runs the guides' blocks as they are written, including a cluster with a real etcd and mutual TLS that is backed up, wiped and restored. For that, `deploy/etcd.sh build` now builds `etcdutl` too.
 The steps with systemd and `aws s3 sync` are not run there. `test_train.py` has the example signal itself just after an answer and before its checkpoint, which is the window that idempotency keys cover, so it depends on no timing.
+
+## What the tests found
+- The guide first gave clients an `https://` URL. A gateway that listens on loopback serves no TLS, even with keys, and no page had said so.
+- **MN-1, open.** With two copies of the test at once, both restored clusters chose port 7780, and one gateway could not bind it. `up` reserves its port with a socket that is bound but not listening, and a second `up` can do the same
+  until the first gateway listens. The guide now asks for a free port. The bug has no marked test.
