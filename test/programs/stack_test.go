@@ -1,6 +1,7 @@
 package programs
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,6 +71,10 @@ func TestAStackOfContainersKeepsItsConnections(t *testing.T) {
 		check(t, m.Box.Rollback(ctx, early))
 		carriesOn(m.Box, "a rollback")
 	}
+	check(t, syscall.Kill(cluster.PID(m.Box.Host()), syscall.SIGKILL))
+	heir, _, err := m.Box.Recover(ctx, client.Recovery{Queue: patience})
+	check(t, err)
+	carriesOn(heir, "the loss of its host")
 }
 
 // BenchmarkStack times 16 stacks until each has served a request that needs both servers. Their images are built and cached.
