@@ -29,7 +29,7 @@ An *independent* check or review is one by a model that had not written what it 
 - [Stubs at the call sites keep files' numbers](stubs.md)
 - [What a program can see of a copy-up](copy-up.md); [what real tasks lose against a container](real-tasks.md)
 - [What the overlay costs a rollout](overlay-cost.md)
-- [Several containers in one sandbox](several-containers.md): a design, not yet built
+- [Several containers in one sandbox](several-containers.md): a jail for each, and one stop for all
 - [Compose files: one parser, in the gateway](compose.md)
 - [Large files are cloned](cloned-files.md); [the attempts before that](large-files.md)
 - [Idmapping a disk on Linux 6.18](older-kernels.md)
