@@ -365,6 +365,7 @@ linters:
             - github.com/forkyard/forkyard/internal/image
             - github.com/forkyard/forkyard/internal/builder
             - github.com/forkyard/forkyard/internal/cli
+            - github.com/forkyard/forkyard/internal/gateway/docker
             - github.com/forkyard/forkyard/internal/level
         bench:
           files: ["**/internal/bench/**", "!$test", "!**/*test/*.go"]

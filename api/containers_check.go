@@ -45,17 +45,50 @@ func (c *Container) problemWithNames() string {
 			return fmt.Sprintf("cannot have the alias %.80q", alias)
 		}
 	}
-	for _, entry := range c.ExtraHosts {
-		if address, err := netip.ParseAddr(entry.Address); err != nil || address.Zone() != "" || !hostsEntry.MatchString(entry.Name) {
-			return fmt.Sprintf("cannot have %.80q at %.80q in `extra_hosts`, which takes a host name and an IP address", entry.Name, entry.Address)
-		}
-	}
 	for name, value := range c.Env {
 		if name == "" || strings.ContainsAny(name, "=\x00") || strings.ContainsRune(value, 0) {
 			return fmt.Sprintf("cannot have %.80q in its environment", name)
 		}
 	}
+	return problemWithHosts(c.ExtraHosts)
+}
+
+func problemWithHosts(entries []*HostEntry) string {
+	for _, entry := range entries {
+		if address, err := netip.ParseAddr(entry.Address); err != nil || address.Zone() != "" || !hostsEntry.MatchString(entry.Name) {
+			return fmt.Sprintf("cannot have %.80q at %.80q in `extra_hosts`, which takes a host name and an IP address", entry.Name, entry.Address)
+		}
+	}
 	return ""
+}
+
+func isMountPoint(name string) bool {
+	top, _, _ := strings.Cut(strings.TrimPrefix(name, "/"), "/")
+	isClean := path.IsAbs(name) && path.Clean(name) == name && len(name) <= 1024 && !strings.ContainsRune(name, 0)
+	return isClean && !slices.Contains([]string{"", "dev", "proc", "sys"}, top)
+}
+
+// Check fails with Invalid unless a host could meet them.
+func (o *RunOptions) Check() error {
+	const resources, mostTmpfs = 16, 16
+	if o.Hostname != "" && !containerName.MatchString(o.Hostname) {
+		return Errorf(Invalid, "%.80q cannot be a host name: use up to 63 letters, digits and _.-", o.Hostname)
+	}
+	if problem := problemWithHosts(o.ExtraHosts); problem != "" {
+		return Errorf(Invalid, "a sandbox %s", problem)
+	}
+	if len(o.Ulimits) > resources || slices.ContainsFunc(o.Ulimits, func(u *RunOptions_Ulimit) bool { return u.Resource >= resources || u.Soft > u.Hard }) {
+		return Errorf(Invalid, "a ulimit must name one resource, and its soft limit cannot be over its hard one")
+	}
+	for i, dir := range o.Tmpfs {
+		overlaps := func(other *RunOptions_Tmpfs) bool {
+			return strings.HasPrefix(dir.Path+"/", other.Path+"/") || strings.HasPrefix(other.Path+"/", dir.Path+"/")
+		}
+		if i == mostTmpfs || !isMountPoint(dir.Path) || dir.Mode > 0o7777 || slices.ContainsFunc(o.Tmpfs[:i], overlaps) {
+			return Errorf(Invalid, "a sandbox cannot have a tmpfs at %.80q: it takes %d, none beneath another, /dev, /proc or /sys", dir.Path, mostTmpfs)
+		}
+	}
+	return nil
 }
 
 func (c *Container) problemWithMounts() string {
@@ -63,12 +96,10 @@ func (c *Container) problemWithMounts() string {
 		return fmt.Sprintf("has more than %d volumes", maxMounts)
 	}
 	for i, m := range c.Mounts {
-		top, _, _ := strings.Cut(strings.TrimPrefix(m.Path, "/"), "/")
 		switch {
 		case !hostsEntry.MatchString(m.Volume):
 			return fmt.Sprintf("cannot have a volume called %.80q", m.Volume)
-		case !path.IsAbs(m.Path) || path.Clean(m.Path) != m.Path || len(m.Path) > 1024 || strings.ContainsRune(m.Path, 0),
-			slices.Contains([]string{"", "dev", "proc", "sys"}, top):
+		case !isMountPoint(m.Path):
 			return fmt.Sprintf("cannot have a volume at %.80q", m.Path)
 		case slices.ContainsFunc(c.Mounts[:i], func(before *Mount) bool { return strings.HasPrefix(before.Path+"/", m.Path+"/") }):
 			return fmt.Sprintf("has a volume at %s that would hide an earlier one", m.Path)

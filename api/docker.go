@@ -11,6 +11,9 @@ import (
 // DockerPath is followed by a token, and then by Docker's own paths. Its clients send no key, but they keep the path of DOCKER_HOST.
 const DockerPath = "/docker/"
 
+// DockerProxyHeader is on the requests of `forkyard docker-proxy`, which publishes a container's ports. A gateway only records them.
+const DockerProxyHeader = "Forkyard-Docker-Proxy"
+
 // DockerHost returns the DOCKER_HOST for a gateway's URL and an API key.
 func DockerHost(url, key string) string {
 	_, address, _ := strings.Cut(strings.TrimSuffix(url, "/"), "://")

@@ -189,7 +189,7 @@ func (x ContainerStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ContainerStatus_State.Descriptor instead.
 func (ContainerStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Dependency_Condition int32
@@ -239,7 +239,7 @@ func (x Dependency_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dependency_Condition.Descriptor instead.
 func (Dependency_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Sandbox_State int32
@@ -292,7 +292,7 @@ func (x Sandbox_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sandbox_State.Descriptor instead.
 func (Sandbox_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Change_Kind int32
@@ -344,7 +344,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // Links says what becomes of a link that is where a directory is needed, or at `path`.
@@ -397,7 +397,7 @@ func (x WriteArchiveRequest_Links) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteArchiveRequest_Links.Descriptor instead.
 func (WriteArchiveRequest_Links) EnumDescriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{86, 0}
+	return file_api_yard_proto_rawDescGZIP(), []int{87, 0}
 }
 
 type Empty struct {
@@ -977,7 +977,9 @@ type Spec struct {
 	Restrictions *Restrictions `protobuf:"bytes,220,opt,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// From level 4, at most 16. They are given to a Fork that names no source, and never change.
 	// `env`, `user` and `workdir` above then apply to the default container only, over its own.
-	Containers    []*Container `protobuf:"bytes,250,rep,name=containers,proto3" json:"containers,omitempty"`
+	Containers []*Container `protobuf:"bytes,250,rep,name=containers,proto3" json:"containers,omitempty"`
+	// From level 4. It is given to a sandbox that starts from an image and has no containers, and never changes. An image has none.
+	RunOptions    *RunOptions `protobuf:"bytes,251,opt,name=run_options,json=runOptions,proto3" json:"run_options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,6 +1105,83 @@ func (x *Spec) GetContainers() []*Container {
 	return nil
 }
 
+func (x *Spec) GetRunOptions() *RunOptions {
+	if x != nil {
+		return x.RunOptions
+	}
+	return nil
+}
+
+// RunOptions are those of `docker run` that nothing else in a Spec stands for.
+type RunOptions struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Hostname   string                 `protobuf:"bytes,1,opt,name=hostname,proto3" json:"hostname,omitempty"`
+	ExtraHosts []*HostEntry           `protobuf:"bytes,2,rep,name=extra_hosts,json=extraHosts,proto3" json:"extra_hosts,omitempty"`
+	Ulimits    []*RunOptions_Ulimit   `protobuf:"bytes,3,rep,name=ulimits,proto3" json:"ulimits,omitempty"`
+	// None is beneath another.
+	Tmpfs         []*RunOptions_Tmpfs `protobuf:"bytes,4,rep,name=tmpfs,proto3" json:"tmpfs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunOptions) Reset() {
+	*x = RunOptions{}
+	mi := &file_api_yard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunOptions) ProtoMessage() {}
+
+func (x *RunOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunOptions.ProtoReflect.Descriptor instead.
+func (*RunOptions) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RunOptions) GetHostname() string {
+	if x != nil {
+		return x.Hostname
+	}
+	return ""
+}
+
+func (x *RunOptions) GetExtraHosts() []*HostEntry {
+	if x != nil {
+		return x.ExtraHosts
+	}
+	return nil
+}
+
+func (x *RunOptions) GetUlimits() []*RunOptions_Ulimit {
+	if x != nil {
+		return x.Ulimits
+	}
+	return nil
+}
+
+func (x *RunOptions) GetTmpfs() []*RunOptions_Tmpfs {
+	if x != nil {
+		return x.Tmpfs
+	}
+	return nil
+}
+
 // A Container is one of several parts of a sandbox, with files, processes and an address of its own. The others cannot see into it.
 // All share the sandbox's limits, its network's rules, its snapshots and its fate.
 type Container struct {
@@ -1140,7 +1219,7 @@ type Container struct {
 
 func (x *Container) Reset() {
 	*x = Container{}
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1231,7 @@ func (x *Container) String() string {
 func (*Container) ProtoMessage() {}
 
 func (x *Container) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[8]
+	mi := &file_api_yard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1244,7 @@ func (x *Container) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Container.ProtoReflect.Descriptor instead.
 func (*Container) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{8}
+	return file_api_yard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Container) GetName() string {
@@ -1308,7 +1387,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1399,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[9]
+	mi := &file_api_yard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1412,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{9}
+	return file_api_yard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restart) GetAlways() bool {
@@ -1364,7 +1443,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1455,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[10]
+	mi := &file_api_yard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1468,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{10}
+	return file_api_yard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mount) GetVolume() string {
@@ -1438,7 +1517,7 @@ type ContainerStatus struct {
 
 func (x *ContainerStatus) Reset() {
 	*x = ContainerStatus{}
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1529,7 @@ func (x *ContainerStatus) String() string {
 func (*ContainerStatus) ProtoMessage() {}
 
 func (x *ContainerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[11]
+	mi := &file_api_yard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1542,7 @@ func (x *ContainerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContainerStatus.ProtoReflect.Descriptor instead.
 func (*ContainerStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{11}
+	return file_api_yard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ContainerStatus) GetName() string {
@@ -1518,7 +1597,7 @@ type HostEntry struct {
 
 func (x *HostEntry) Reset() {
 	*x = HostEntry{}
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1609,7 @@ func (x *HostEntry) String() string {
 func (*HostEntry) ProtoMessage() {}
 
 func (x *HostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[12]
+	mi := &file_api_yard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1622,7 @@ func (x *HostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEntry.ProtoReflect.Descriptor instead.
 func (*HostEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{12}
+	return file_api_yard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostEntry) GetName() string {
@@ -1571,7 +1650,7 @@ type Dependency struct {
 
 func (x *Dependency) Reset() {
 	*x = Dependency{}
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1662,7 @@ func (x *Dependency) String() string {
 func (*Dependency) ProtoMessage() {}
 
 func (x *Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[13]
+	mi := &file_api_yard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1675,7 @@ func (x *Dependency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
 func (*Dependency) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{13}
+	return file_api_yard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dependency) GetContainer() string {
@@ -1626,7 +1705,7 @@ type Restrictions struct {
 
 func (x *Restrictions) Reset() {
 	*x = Restrictions{}
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1717,7 @@ func (x *Restrictions) String() string {
 func (*Restrictions) ProtoMessage() {}
 
 func (x *Restrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[14]
+	mi := &file_api_yard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1730,7 @@ func (x *Restrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
 func (*Restrictions) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{14}
+	return file_api_yard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restrictions) GetDroppedCapabilities() uint64 {
@@ -1680,7 +1759,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1771,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[15]
+	mi := &file_api_yard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1784,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{15}
+	return file_api_yard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Service) GetUrl() string {
@@ -1742,7 +1821,7 @@ type Startup struct {
 
 func (x *Startup) Reset() {
 	*x = Startup{}
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1833,7 @@ func (x *Startup) String() string {
 func (*Startup) ProtoMessage() {}
 
 func (x *Startup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[16]
+	mi := &file_api_yard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1846,7 @@ func (x *Startup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Startup.ProtoReflect.Descriptor instead.
 func (*Startup) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{16}
+	return file_api_yard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Startup) GetEntrypoint() []string {
@@ -1856,7 +1935,7 @@ type Sandbox struct {
 
 func (x *Sandbox) Reset() {
 	*x = Sandbox{}
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1947,7 @@ func (x *Sandbox) String() string {
 func (*Sandbox) ProtoMessage() {}
 
 func (x *Sandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[17]
+	mi := &file_api_yard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1960,7 @@ func (x *Sandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sandbox.ProtoReflect.Descriptor instead.
 func (*Sandbox) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{17}
+	return file_api_yard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sandbox) GetId() string {
@@ -2013,7 +2092,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2104,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[18]
+	mi := &file_api_yard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2117,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{18}
+	return file_api_yard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Usage) GetParked() bool {
@@ -2142,7 +2221,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2233,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[19]
+	mi := &file_api_yard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2246,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{19}
+	return file_api_yard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Snapshot) GetId() string {
@@ -2269,7 +2348,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2360,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[20]
+	mi := &file_api_yard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2373,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{20}
+	return file_api_yard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Image) GetName() string {
@@ -2364,7 +2443,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2455,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[21]
+	mi := &file_api_yard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2468,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{21}
+	return file_api_yard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Target) GetSandbox() string {
@@ -2456,7 +2535,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2547,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[22]
+	mi := &file_api_yard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2560,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{22}
+	return file_api_yard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRequest) GetId() string {
@@ -2552,7 +2631,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2643,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[23]
+	mi := &file_api_yard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2656,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{23}
+	return file_api_yard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForkRequest) GetKey() string {
@@ -2745,7 +2824,7 @@ type Replaced struct {
 
 func (x *Replaced) Reset() {
 	*x = Replaced{}
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2836,7 @@ func (x *Replaced) String() string {
 func (*Replaced) ProtoMessage() {}
 
 func (x *Replaced) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[24]
+	mi := &file_api_yard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2849,7 @@ func (x *Replaced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
 func (*Replaced) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{24}
+	return file_api_yard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replaced) GetSandbox() string {
@@ -2812,7 +2891,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2903,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[25]
+	mi := &file_api_yard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2916,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{25}
+	return file_api_yard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Silence) GetSandboxes() []string {
@@ -2873,7 +2952,7 @@ type Graft struct {
 
 func (x *Graft) Reset() {
 	*x = Graft{}
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2964,7 @@ func (x *Graft) String() string {
 func (*Graft) ProtoMessage() {}
 
 func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[26]
+	mi := &file_api_yard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2977,7 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Graft.ProtoReflect.Descriptor instead.
 func (*Graft) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{26}
+	return file_api_yard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Graft) GetPath() string {
@@ -2973,7 +3052,7 @@ type DeleteSnapshotsRequest struct {
 
 func (x *DeleteSnapshotsRequest) Reset() {
 	*x = DeleteSnapshotsRequest{}
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3064,7 @@ func (x *DeleteSnapshotsRequest) String() string {
 func (*DeleteSnapshotsRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[27]
+	mi := &file_api_yard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3077,7 @@ func (x *DeleteSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{27}
+	return file_api_yard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteSnapshotsRequest) GetLabels() map[string]string {
@@ -3024,7 +3103,7 @@ type DeleteSnapshotsResponse struct {
 
 func (x *DeleteSnapshotsResponse) Reset() {
 	*x = DeleteSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3115,7 @@ func (x *DeleteSnapshotsResponse) String() string {
 func (*DeleteSnapshotsResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[28]
+	mi := &file_api_yard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3128,7 @@ func (x *DeleteSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{28}
+	return file_api_yard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteSnapshotsResponse) GetMore() bool {
@@ -3075,7 +3154,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3166,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[29]
+	mi := &file_api_yard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3179,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{29}
+	return file_api_yard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RenewRunRequest) GetName() string {
@@ -3151,7 +3230,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3242,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[30]
+	mi := &file_api_yard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3255,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{30}
+	return file_api_yard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Renewal) GetAt() *timestamppb.Timestamp {
@@ -3212,7 +3291,7 @@ type DeclareRestoreRequest struct {
 
 func (x *DeclareRestoreRequest) Reset() {
 	*x = DeclareRestoreRequest{}
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3303,7 @@ func (x *DeclareRestoreRequest) String() string {
 func (*DeclareRestoreRequest) ProtoMessage() {}
 
 func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[31]
+	mi := &file_api_yard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3316,7 @@ func (x *DeclareRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRestoreRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{31}
+	return file_api_yard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeclareRestoreRequest) GetKey() string {
@@ -3263,7 +3342,7 @@ type AbandonForkRequest struct {
 
 func (x *AbandonForkRequest) Reset() {
 	*x = AbandonForkRequest{}
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3354,7 @@ func (x *AbandonForkRequest) String() string {
 func (*AbandonForkRequest) ProtoMessage() {}
 
 func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[32]
+	mi := &file_api_yard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3367,7 @@ func (x *AbandonForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonForkRequest.ProtoReflect.Descriptor instead.
 func (*AbandonForkRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{32}
+	return file_api_yard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AbandonForkRequest) GetKey() string {
@@ -3308,7 +3387,7 @@ type ForkResponse struct {
 
 func (x *ForkResponse) Reset() {
 	*x = ForkResponse{}
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3399,7 @@ func (x *ForkResponse) String() string {
 func (*ForkResponse) ProtoMessage() {}
 
 func (x *ForkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[33]
+	mi := &file_api_yard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3412,7 @@ func (x *ForkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkResponse.ProtoReflect.Descriptor instead.
 func (*ForkResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{33}
+	return file_api_yard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForkResponse) GetSandboxes() []*Sandbox {
@@ -3363,7 +3442,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3454,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[34]
+	mi := &file_api_yard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3467,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{34}
+	return file_api_yard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRequest) GetLabels() map[string]string {
@@ -3429,7 +3508,7 @@ type ListSandboxesResponse struct {
 
 func (x *ListSandboxesResponse) Reset() {
 	*x = ListSandboxesResponse{}
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3520,7 @@ func (x *ListSandboxesResponse) String() string {
 func (*ListSandboxesResponse) ProtoMessage() {}
 
 func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[35]
+	mi := &file_api_yard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3533,7 @@ func (x *ListSandboxesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSandboxesResponse.ProtoReflect.Descriptor instead.
 func (*ListSandboxesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{35}
+	return file_api_yard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListSandboxesResponse) GetSandboxes() []*Sandbox {
@@ -3481,7 +3560,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3572,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[36]
+	mi := &file_api_yard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3585,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{36}
+	return file_api_yard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3538,7 +3617,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3629,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[37]
+	mi := &file_api_yard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3642,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{37}
+	return file_api_yard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UpdateRequest) GetTarget() *Target {
@@ -3654,7 +3733,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3745,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[38]
+	mi := &file_api_yard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3758,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{38}
+	return file_api_yard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BatchRequest) GetKey() string {
@@ -3811,7 +3890,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3902,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[39]
+	mi := &file_api_yard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3915,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{39}
+	return file_api_yard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Progress) GetTotal() uint64 {
@@ -3886,7 +3965,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +3977,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[40]
+	mi := &file_api_yard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +3990,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{40}
+	return file_api_yard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Outcome) GetId() string {
@@ -3979,7 +4058,7 @@ type TakeSnapshotRequest struct {
 
 func (x *TakeSnapshotRequest) Reset() {
 	*x = TakeSnapshotRequest{}
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4070,7 @@ func (x *TakeSnapshotRequest) String() string {
 func (*TakeSnapshotRequest) ProtoMessage() {}
 
 func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[41]
+	mi := &file_api_yard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4083,7 @@ func (x *TakeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*TakeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{41}
+	return file_api_yard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TakeSnapshotRequest) GetTarget() *Target {
@@ -4051,7 +4130,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4142,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[42]
+	mi := &file_api_yard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4155,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{42}
+	return file_api_yard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RollbackRequest) GetTarget() *Target {
@@ -4117,7 +4196,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4208,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[43]
+	mi := &file_api_yard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4221,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{43}
+	return file_api_yard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DiffRequest) GetFrom() string {
@@ -4168,7 +4247,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4259,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[44]
+	mi := &file_api_yard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4272,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{44}
+	return file_api_yard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -4214,7 +4293,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4305,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[45]
+	mi := &file_api_yard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4318,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{45}
+	return file_api_yard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -4289,7 +4368,7 @@ type ImportImageRequest struct {
 
 func (x *ImportImageRequest) Reset() {
 	*x = ImportImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4380,7 @@ func (x *ImportImageRequest) String() string {
 func (*ImportImageRequest) ProtoMessage() {}
 
 func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[46]
+	mi := &file_api_yard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4393,7 @@ func (x *ImportImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportImageRequest.ProtoReflect.Descriptor instead.
 func (*ImportImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{46}
+	return file_api_yard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ImportImageRequest) GetName() string {
@@ -4385,7 +4464,7 @@ type PullImageRequest struct {
 
 func (x *PullImageRequest) Reset() {
 	*x = PullImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4476,7 @@ func (x *PullImageRequest) String() string {
 func (*PullImageRequest) ProtoMessage() {}
 
 func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[47]
+	mi := &file_api_yard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4489,7 @@ func (x *PullImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullImageRequest.ProtoReflect.Descriptor instead.
 func (*PullImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{47}
+	return file_api_yard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PullImageRequest) GetReference() string {
@@ -4461,7 +4540,7 @@ type BuildImageRequest struct {
 
 func (x *BuildImageRequest) Reset() {
 	*x = BuildImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4552,7 @@ func (x *BuildImageRequest) String() string {
 func (*BuildImageRequest) ProtoMessage() {}
 
 func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[48]
+	mi := &file_api_yard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4565,7 @@ func (x *BuildImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildImageRequest.ProtoReflect.Descriptor instead.
 func (*BuildImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{48}
+	return file_api_yard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BuildImageRequest) GetName() string {
@@ -4576,7 +4655,7 @@ type NameImageRequest struct {
 
 func (x *NameImageRequest) Reset() {
 	*x = NameImageRequest{}
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4667,7 @@ func (x *NameImageRequest) String() string {
 func (*NameImageRequest) ProtoMessage() {}
 
 func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[49]
+	mi := &file_api_yard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4680,7 @@ func (x *NameImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameImageRequest.ProtoReflect.Descriptor instead.
 func (*NameImageRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{49}
+	return file_api_yard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NameImageRequest) GetName() string {
@@ -4656,7 +4735,7 @@ type ListImagesRequest struct {
 
 func (x *ListImagesRequest) Reset() {
 	*x = ListImagesRequest{}
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4747,7 @@ func (x *ListImagesRequest) String() string {
 func (*ListImagesRequest) ProtoMessage() {}
 
 func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[50]
+	mi := &file_api_yard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4760,7 @@ func (x *ListImagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesRequest.ProtoReflect.Descriptor instead.
 func (*ListImagesRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{50}
+	return file_api_yard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListImagesRequest) GetPrefix() string {
@@ -4700,7 +4779,7 @@ type ListImagesResponse struct {
 
 func (x *ListImagesResponse) Reset() {
 	*x = ListImagesResponse{}
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4791,7 @@ func (x *ListImagesResponse) String() string {
 func (*ListImagesResponse) ProtoMessage() {}
 
 func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[51]
+	mi := &file_api_yard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4804,7 @@ func (x *ListImagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListImagesResponse.ProtoReflect.Descriptor instead.
 func (*ListImagesResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{51}
+	return file_api_yard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListImagesResponse) GetImages() []*Image {
@@ -4755,7 +4834,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4846,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[52]
+	mi := &file_api_yard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4859,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{52}
+	return file_api_yard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StatusRequest) GetQuick() bool {
@@ -4834,7 +4913,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4846,7 +4925,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[53]
+	mi := &file_api_yard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4859,7 +4938,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{53}
+	return file_api_yard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -4978,7 +5057,7 @@ type RaiseLevelRequest struct {
 
 func (x *RaiseLevelRequest) Reset() {
 	*x = RaiseLevelRequest{}
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4990,7 +5069,7 @@ func (x *RaiseLevelRequest) String() string {
 func (*RaiseLevelRequest) ProtoMessage() {}
 
 func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[54]
+	mi := &file_api_yard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5082,7 @@ func (x *RaiseLevelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelRequest.ProtoReflect.Descriptor instead.
 func (*RaiseLevelRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{54}
+	return file_api_yard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RaiseLevelRequest) GetForce() bool {
@@ -5022,7 +5101,7 @@ type RaiseLevelResponse struct {
 
 func (x *RaiseLevelResponse) Reset() {
 	*x = RaiseLevelResponse{}
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5034,7 +5113,7 @@ func (x *RaiseLevelResponse) String() string {
 func (*RaiseLevelResponse) ProtoMessage() {}
 
 func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[55]
+	mi := &file_api_yard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5047,7 +5126,7 @@ func (x *RaiseLevelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevelResponse.ProtoReflect.Descriptor instead.
 func (*RaiseLevelResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{55}
+	return file_api_yard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RaiseLevelResponse) GetLevel() uint32 {
@@ -5076,7 +5155,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5088,7 +5167,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[56]
+	mi := &file_api_yard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5101,7 +5180,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{56}
+	return file_api_yard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HostStatus) GetName() string {
@@ -5204,7 +5283,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5295,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[57]
+	mi := &file_api_yard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5308,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{57}
+	return file_api_yard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Load) GetResident() uint32 {
@@ -5397,7 +5476,7 @@ type EvictRequest struct {
 
 func (x *EvictRequest) Reset() {
 	*x = EvictRequest{}
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5409,7 +5488,7 @@ func (x *EvictRequest) String() string {
 func (*EvictRequest) ProtoMessage() {}
 
 func (x *EvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[58]
+	mi := &file_api_yard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5422,7 +5501,7 @@ func (x *EvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictRequest.ProtoReflect.Descriptor instead.
 func (*EvictRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{58}
+	return file_api_yard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EvictRequest) GetSandbox() string {
@@ -5449,7 +5528,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5540,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[59]
+	mi := &file_api_yard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5553,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{59}
+	return file_api_yard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DrainRequest) GetHost() string {
@@ -5503,7 +5582,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5515,7 +5594,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[60]
+	mi := &file_api_yard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5528,7 +5607,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{60}
+	return file_api_yard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CollectRequest) GetHold() bool {
@@ -5568,7 +5647,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5580,7 +5659,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[61]
+	mi := &file_api_yard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5593,7 +5672,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{61}
+	return file_api_yard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CollectResponse) GetDeletedPacks() uint64 {
@@ -5653,7 +5732,7 @@ type FsckRequest struct {
 
 func (x *FsckRequest) Reset() {
 	*x = FsckRequest{}
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5665,7 +5744,7 @@ func (x *FsckRequest) String() string {
 func (*FsckRequest) ProtoMessage() {}
 
 func (x *FsckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[62]
+	mi := &file_api_yard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5678,7 +5757,7 @@ func (x *FsckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckRequest.ProtoReflect.Descriptor instead.
 func (*FsckRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{62}
+	return file_api_yard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FsckRequest) GetQuick() bool {
@@ -5714,7 +5793,7 @@ type FsckResponse struct {
 
 func (x *FsckResponse) Reset() {
 	*x = FsckResponse{}
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5726,7 +5805,7 @@ func (x *FsckResponse) String() string {
 func (*FsckResponse) ProtoMessage() {}
 
 func (x *FsckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[63]
+	mi := &file_api_yard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5739,7 +5818,7 @@ func (x *FsckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FsckResponse.ProtoReflect.Descriptor instead.
 func (*FsckResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{63}
+	return file_api_yard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FsckResponse) GetRoots() uint64 {
@@ -5813,7 +5892,7 @@ type GuestResponse struct {
 
 func (x *GuestResponse) Reset() {
 	*x = GuestResponse{}
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5825,7 +5904,7 @@ func (x *GuestResponse) String() string {
 func (*GuestResponse) ProtoMessage() {}
 
 func (x *GuestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[64]
+	mi := &file_api_yard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5838,7 +5917,7 @@ func (x *GuestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GuestResponse.ProtoReflect.Descriptor instead.
 func (*GuestResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{64}
+	return file_api_yard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GuestResponse) GetGeneration() uint64 {
@@ -5918,6 +5997,9 @@ type ExecRequest struct {
 	// Off, as programs may be using them. Builds turn it on at the end of a step, whose image may have no ipcrm. Nothing was measured. See
 	// journal/build-mounts.md.
 	RemoveIpc bool `protobuf:"varint,62,opt,name=remove_ipc,json=removeIpc,proto3" json:"remove_ipc,omitempty"`
+	// First empty each of RunOptions.tmpfs. Off, as programs may be using them. Docker's layer turns it on when a container starts again.
+	// Nothing was measured. See journal/docker-ports.md.
+	EmptyTmpfs bool `protobuf:"varint,250,opt,name=empty_tmpfs,json=emptyTmpfs,proto3" json:"empty_tmpfs,omitempty"`
 	// With this, only a max_output that is given kills the command.
 	Keep *Keep `protobuf:"bytes,150,opt,name=keep,proto3" json:"keep,omitempty"`
 	// The script starts with the directory, variables, functions and options that the last one of this name and user ended with.
@@ -5941,7 +6023,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5953,7 +6035,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[65]
+	mi := &file_api_yard_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5966,7 +6048,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{65}
+	return file_api_yard_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ExecRequest) GetTarget() *Target {
@@ -6116,6 +6198,13 @@ func (x *ExecRequest) GetRemoveIpc() bool {
 	return false
 }
 
+func (x *ExecRequest) GetEmptyTmpfs() bool {
+	if x != nil {
+		return x.EmptyTmpfs
+	}
+	return false
+}
+
 func (x *ExecRequest) GetKeep() *Keep {
 	if x != nil {
 		return x.Keep
@@ -6177,7 +6266,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6189,7 +6278,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[66]
+	mi := &file_api_yard_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6202,7 +6291,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{66}
+	return file_api_yard_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Keep) GetHead() uint64 {
@@ -6229,7 +6318,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6241,7 +6330,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[67]
+	mi := &file_api_yard_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6254,7 +6343,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{67}
+	return file_api_yard_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Window) GetRows() uint32 {
@@ -6291,7 +6380,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6303,7 +6392,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[68]
+	mi := &file_api_yard_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6316,7 +6405,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{68}
+	return file_api_yard_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ExecEvent) GetEvent() isExecEvent_Event {
@@ -6420,7 +6509,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6432,7 +6521,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[69]
+	mi := &file_api_yard_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6445,7 +6534,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{69}
+	return file_api_yard_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Started) GetCommand() string {
@@ -6560,7 +6649,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6572,7 +6661,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[70]
+	mi := &file_api_yard_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6585,7 +6674,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{70}
+	return file_api_yard_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Exit) GetCode() int32 {
@@ -6688,7 +6777,7 @@ type CommandLog struct {
 
 func (x *CommandLog) Reset() {
 	*x = CommandLog{}
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6700,7 +6789,7 @@ func (x *CommandLog) String() string {
 func (*CommandLog) ProtoMessage() {}
 
 func (x *CommandLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[71]
+	mi := &file_api_yard_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6713,7 +6802,7 @@ func (x *CommandLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandLog.ProtoReflect.Descriptor instead.
 func (*CommandLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{71}
+	return file_api_yard_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *CommandLog) GetEntries() []*LogEntry {
@@ -6761,7 +6850,7 @@ type PastLog struct {
 
 func (x *PastLog) Reset() {
 	*x = PastLog{}
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6773,7 +6862,7 @@ func (x *PastLog) String() string {
 func (*PastLog) ProtoMessage() {}
 
 func (x *PastLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[72]
+	mi := &file_api_yard_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6786,7 +6875,7 @@ func (x *PastLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLog.ProtoReflect.Descriptor instead.
 func (*PastLog) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{72}
+	return file_api_yard_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *PastLog) GetSandbox() string {
@@ -6847,7 +6936,7 @@ type PastLogs struct {
 
 func (x *PastLogs) Reset() {
 	*x = PastLogs{}
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6859,7 +6948,7 @@ func (x *PastLogs) String() string {
 func (*PastLogs) ProtoMessage() {}
 
 func (x *PastLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[73]
+	mi := &file_api_yard_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6872,7 +6961,7 @@ func (x *PastLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastLogs.ProtoReflect.Descriptor instead.
 func (*PastLogs) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{73}
+	return file_api_yard_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *PastLogs) GetLogs() []*PastLog {
@@ -6909,7 +6998,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6921,7 +7010,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[74]
+	mi := &file_api_yard_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6934,7 +7023,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{74}
+	return file_api_yard_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LogEntry) GetCommand() string {
@@ -7058,7 +7147,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7070,7 +7159,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[75]
+	mi := &file_api_yard_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7083,7 +7172,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{75}
+	return file_api_yard_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Stalled) GetFenceUs() int64 {
@@ -7203,7 +7292,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7215,7 +7304,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[76]
+	mi := &file_api_yard_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7228,7 +7317,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{76}
+	return file_api_yard_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AttachRequest) GetTarget() *Target {
@@ -7315,7 +7404,7 @@ type InputRequest struct {
 
 func (x *InputRequest) Reset() {
 	*x = InputRequest{}
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7327,7 +7416,7 @@ func (x *InputRequest) String() string {
 func (*InputRequest) ProtoMessage() {}
 
 func (x *InputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[77]
+	mi := &file_api_yard_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7340,7 +7429,7 @@ func (x *InputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputRequest.ProtoReflect.Descriptor instead.
 func (*InputRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{77}
+	return file_api_yard_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *InputRequest) GetTarget() *Target {
@@ -7416,7 +7505,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7428,7 +7517,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[78]
+	mi := &file_api_yard_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7441,7 +7530,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{78}
+	return file_api_yard_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SignalRequest) GetTarget() *Target {
@@ -7490,7 +7579,7 @@ type ResizeRequest struct {
 
 func (x *ResizeRequest) Reset() {
 	*x = ResizeRequest{}
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7502,7 +7591,7 @@ func (x *ResizeRequest) String() string {
 func (*ResizeRequest) ProtoMessage() {}
 
 func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[79]
+	mi := &file_api_yard_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7515,7 +7604,7 @@ func (x *ResizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{79}
+	return file_api_yard_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ResizeRequest) GetTarget() *Target {
@@ -7557,7 +7646,7 @@ type CommandInfo struct {
 
 func (x *CommandInfo) Reset() {
 	*x = CommandInfo{}
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7569,7 +7658,7 @@ func (x *CommandInfo) String() string {
 func (*CommandInfo) ProtoMessage() {}
 
 func (x *CommandInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[80]
+	mi := &file_api_yard_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7582,7 +7671,7 @@ func (x *CommandInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandInfo.ProtoReflect.Descriptor instead.
 func (*CommandInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{80}
+	return file_api_yard_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *CommandInfo) GetCommand() string {
@@ -7664,7 +7753,7 @@ type ListCommandsResponse struct {
 
 func (x *ListCommandsResponse) Reset() {
 	*x = ListCommandsResponse{}
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7676,7 +7765,7 @@ func (x *ListCommandsResponse) String() string {
 func (*ListCommandsResponse) ProtoMessage() {}
 
 func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[81]
+	mi := &file_api_yard_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7689,7 +7778,7 @@ func (x *ListCommandsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommandsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommandsResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{81}
+	return file_api_yard_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListCommandsResponse) GetCommands() []*CommandInfo {
@@ -7738,7 +7827,7 @@ type SavedCalls struct {
 
 func (x *SavedCalls) Reset() {
 	*x = SavedCalls{}
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7750,7 +7839,7 @@ func (x *SavedCalls) String() string {
 func (*SavedCalls) ProtoMessage() {}
 
 func (x *SavedCalls) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[82]
+	mi := &file_api_yard_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7763,7 +7852,7 @@ func (x *SavedCalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCalls.ProtoReflect.Descriptor instead.
 func (*SavedCalls) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{82}
+	return file_api_yard_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SavedCalls) GetSandbox() string {
@@ -7802,7 +7891,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7814,7 +7903,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[83]
+	mi := &file_api_yard_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7827,7 +7916,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{83}
+	return file_api_yard_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ReadFileRequest) GetTarget() *Target {
@@ -7899,7 +7988,7 @@ type ReadFileResponse struct {
 
 func (x *ReadFileResponse) Reset() {
 	*x = ReadFileResponse{}
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7911,7 +8000,7 @@ func (x *ReadFileResponse) String() string {
 func (*ReadFileResponse) ProtoMessage() {}
 
 func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[84]
+	mi := &file_api_yard_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7924,7 +8013,7 @@ func (x *ReadFileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileResponse.ProtoReflect.Descriptor instead.
 func (*ReadFileResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{84}
+	return file_api_yard_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ReadFileResponse) GetData() []byte {
@@ -7974,7 +8063,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7986,7 +8075,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[85]
+	mi := &file_api_yard_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7999,7 +8088,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{85}
+	return file_api_yard_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *WriteFileRequest) GetTarget() *Target {
@@ -8095,7 +8184,7 @@ type WriteArchiveRequest struct {
 
 func (x *WriteArchiveRequest) Reset() {
 	*x = WriteArchiveRequest{}
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8107,7 +8196,7 @@ func (x *WriteArchiveRequest) String() string {
 func (*WriteArchiveRequest) ProtoMessage() {}
 
 func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[86]
+	mi := &file_api_yard_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8120,7 +8209,7 @@ func (x *WriteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*WriteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{86}
+	return file_api_yard_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *WriteArchiveRequest) GetTarget() *Target {
@@ -8180,7 +8269,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8192,7 +8281,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[87]
+	mi := &file_api_yard_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8205,7 +8294,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{87}
+	return file_api_yard_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *PathRequest) GetTarget() *Target {
@@ -8257,7 +8346,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8269,7 +8358,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[88]
+	mi := &file_api_yard_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8282,7 +8371,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{88}
+	return file_api_yard_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *MoveRequest) GetTarget() *Target {
@@ -8343,7 +8432,7 @@ type FileInfo struct {
 
 func (x *FileInfo) Reset() {
 	*x = FileInfo{}
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8355,7 +8444,7 @@ func (x *FileInfo) String() string {
 func (*FileInfo) ProtoMessage() {}
 
 func (x *FileInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[89]
+	mi := &file_api_yard_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8368,7 +8457,7 @@ func (x *FileInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileInfo.ProtoReflect.Descriptor instead.
 func (*FileInfo) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{89}
+	return file_api_yard_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *FileInfo) GetName() string {
@@ -8458,7 +8547,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8470,7 +8559,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[90]
+	mi := &file_api_yard_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8483,7 +8572,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{90}
+	return file_api_yard_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *StatResponse) GetInfo() *FileInfo {
@@ -8510,7 +8599,7 @@ type ListDirResponse struct {
 
 func (x *ListDirResponse) Reset() {
 	*x = ListDirResponse{}
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8522,7 +8611,7 @@ func (x *ListDirResponse) String() string {
 func (*ListDirResponse) ProtoMessage() {}
 
 func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[91]
+	mi := &file_api_yard_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8535,7 +8624,7 @@ func (x *ListDirResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirResponse.ProtoReflect.Descriptor instead.
 func (*ListDirResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{91}
+	return file_api_yard_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListDirResponse) GetEntries() []*FileInfo {
@@ -8575,7 +8664,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8587,7 +8676,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[92]
+	mi := &file_api_yard_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8600,7 +8689,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{92}
+	return file_api_yard_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DialRequest) GetTarget() *Target {
@@ -8671,7 +8760,7 @@ type DialResponse struct {
 
 func (x *DialResponse) Reset() {
 	*x = DialResponse{}
-	mi := &file_api_yard_proto_msgTypes[93]
+	mi := &file_api_yard_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8683,7 +8772,7 @@ func (x *DialResponse) String() string {
 func (*DialResponse) ProtoMessage() {}
 
 func (x *DialResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_yard_proto_msgTypes[93]
+	mi := &file_api_yard_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8696,7 +8785,7 @@ func (x *DialResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialResponse.ProtoReflect.Descriptor instead.
 func (*DialResponse) Descriptor() ([]byte, []int) {
-	return file_api_yard_proto_rawDescGZIP(), []int{93}
+	return file_api_yard_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *DialResponse) GetData() []byte {
@@ -8709,6 +8798,160 @@ func (x *DialResponse) GetData() []byte {
 func (x *DialResponse) GetEnd() bool {
 	if x != nil {
 		return x.End
+	}
+	return false
+}
+
+// A limit of each new command, as setrlimit(2) takes it.
+type RunOptions_Ulimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      uint32                 `protobuf:"varint,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Soft          uint64                 `protobuf:"varint,2,opt,name=soft,proto3" json:"soft,omitempty"`
+	Hard          uint64                 `protobuf:"varint,3,opt,name=hard,proto3" json:"hard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunOptions_Ulimit) Reset() {
+	*x = RunOptions_Ulimit{}
+	mi := &file_api_yard_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunOptions_Ulimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunOptions_Ulimit) ProtoMessage() {}
+
+func (x *RunOptions_Ulimit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunOptions_Ulimit.ProtoReflect.Descriptor instead.
+func (*RunOptions_Ulimit) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *RunOptions_Ulimit) GetResource() uint32 {
+	if x != nil {
+		return x.Resource
+	}
+	return 0
+}
+
+func (x *RunOptions_Ulimit) GetSoft() uint64 {
+	if x != nil {
+		return x.Soft
+	}
+	return 0
+}
+
+func (x *RunOptions_Ulimit) GetHard() uint64 {
+	if x != nil {
+		return x.Hard
+	}
+	return 0
+}
+
+// A mount point that is empty at the sandbox's start, and at ExecRequest.empty_tmpfs. Its files are on the sandbox's disk.
+type RunOptions_Tmpfs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	NoExec        bool                   `protobuf:"varint,5,opt,name=no_exec,json=noExec,proto3" json:"no_exec,omitempty"`
+	NoSuid        bool                   `protobuf:"varint,6,opt,name=no_suid,json=noSuid,proto3" json:"no_suid,omitempty"`
+	ReadOnly      bool                   `protobuf:"varint,7,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunOptions_Tmpfs) Reset() {
+	*x = RunOptions_Tmpfs{}
+	mi := &file_api_yard_proto_msgTypes[98]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunOptions_Tmpfs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunOptions_Tmpfs) ProtoMessage() {}
+
+func (x *RunOptions_Tmpfs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_yard_proto_msgTypes[98]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunOptions_Tmpfs.ProtoReflect.Descriptor instead.
+func (*RunOptions_Tmpfs) Descriptor() ([]byte, []int) {
+	return file_api_yard_proto_rawDescGZIP(), []int{8, 1}
+}
+
+func (x *RunOptions_Tmpfs) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *RunOptions_Tmpfs) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *RunOptions_Tmpfs) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *RunOptions_Tmpfs) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *RunOptions_Tmpfs) GetNoExec() bool {
+	if x != nil {
+		return x.NoExec
+	}
+	return false
+}
+
+func (x *RunOptions_Tmpfs) GetNoSuid() bool {
+	if x != nil {
+		return x.NoSuid
+	}
+	return false
+}
+
+func (x *RunOptions_Tmpfs) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
 	}
 	return false
 }
@@ -8782,7 +9025,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x04cpus\x18\x06 \x01(\rR\x04cpus\"3\n" +
 	"\aNetwork\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x14\n" +
-	"\x05allow\x18\x02 \x03(\tR\x05allow\"\x90\x06\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\"\xcb\x06\n" +
 	"\x04Spec\x12+\n" +
 	"\x06limits\x18\x01 \x01(\v2\x13.forkyard.v1.LimitsR\x06limits\x12.\n" +
 	"\anetwork\x18\x02 \x01(\v2\x14.forkyard.v1.NetworkR\anetwork\x12,\n" +
@@ -8799,7 +9042,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\frestrictions\x18\xdc\x01 \x01(\v2\x19.forkyard.v1.RestrictionsR\frestrictions\x127\n" +
 	"\n" +
 	"containers\x18\xfa\x01 \x03(\v2\x16.forkyard.v1.ContainerR\n" +
-	"containers\x1a6\n" +
+	"containers\x129\n" +
+	"\vrun_options\x18\xfb\x01 \x01(\v2\x17.forkyard.v1.RunOptionsR\n" +
+	"runOptions\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
@@ -8807,7 +9052,26 @@ const file_api_yard_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.forkyard.v1.ServiceR\x05value:\x028\x01B\x16\n" +
 	"\x14_still_between_callsB\x12\n" +
-	"\x10_pause_on_expiry\"\xaa\x05\n" +
+	"\x10_pause_on_expiry\"\xc3\x03\n" +
+	"\n" +
+	"RunOptions\x12\x1a\n" +
+	"\bhostname\x18\x01 \x01(\tR\bhostname\x127\n" +
+	"\vextra_hosts\x18\x02 \x03(\v2\x16.forkyard.v1.HostEntryR\n" +
+	"extraHosts\x128\n" +
+	"\aulimits\x18\x03 \x03(\v2\x1e.forkyard.v1.RunOptions.UlimitR\aulimits\x123\n" +
+	"\x05tmpfs\x18\x04 \x03(\v2\x1d.forkyard.v1.RunOptions.TmpfsR\x05tmpfs\x1aL\n" +
+	"\x06Ulimit\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\rR\bresource\x12\x12\n" +
+	"\x04soft\x18\x02 \x01(\x04R\x04soft\x12\x12\n" +
+	"\x04hard\x18\x03 \x01(\x04R\x04hard\x1a\xa2\x01\n" +
+	"\x05Tmpfs\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x17\n" +
+	"\ano_exec\x18\x05 \x01(\bR\x06noExec\x12\x17\n" +
+	"\ano_suid\x18\x06 \x01(\bR\x06noSuid\x12\x1b\n" +
+	"\tread_only\x18\a \x01(\bR\breadOnly\"\xaa\x05\n" +
 	"\tContainer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\tR\x05image\x121\n" +
@@ -9290,7 +9554,7 @@ const file_api_yard_proto_rawDesc = "" +
 	"handled_us\x18\xc8\x01 \x01(\x03H\x00R\thandledUs\x88\x01\x01\x12/\n" +
 	"\astalled\x18\xc9\x01 \x01(\v2\x14.forkyard.v1.StalledR\astalled\x12\x17\n" +
 	"\x06number\x18\xe6\x01 \x01(\x04R\x06numberB\r\n" +
-	"\v_handled_us\"\xe6\b\n" +
+	"\v_handled_us\"\x88\t\n" +
 	"\vExecRequest\x12+\n" +
 	"\x06target\x18\x01 \x01(\v2\x13.forkyard.v1.TargetR\x06target\x12\x16\n" +
 	"\x06script\x18\x02 \x01(\tR\x06script\x12\x12\n" +
@@ -9318,7 +9582,9 @@ const file_api_yard_proto_rawDesc = "" +
 	"\bunlogged\x18< \x01(\bR\bunlogged\x12\x1b\n" +
 	"\tkeep_path\x18= \x01(\bR\bkeepPath\x12\x1d\n" +
 	"\n" +
-	"remove_ipc\x18> \x01(\bR\tremoveIpc\x12&\n" +
+	"remove_ipc\x18> \x01(\bR\tremoveIpc\x12 \n" +
+	"\vempty_tmpfs\x18\xfa\x01 \x01(\bR\n" +
+	"emptyTmpfs\x12&\n" +
 	"\x04keep\x18\x96\x01 \x01(\v2\x11.forkyard.v1.KeepR\x04keep\x12\x15\n" +
 	"\x05shell\x18\x97\x01 \x01(\tR\x05shell\x12\x1c\n" +
 	"\tcheck_key\x18\x98\x01 \x01(\bR\bcheckKey\x12#\n" +
@@ -9654,7 +9920,7 @@ func file_api_yard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_yard_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 119)
+var file_api_yard_proto_msgTypes = make([]protoimpl.MessageInfo, 122)
 var file_api_yard_proto_goTypes = []any{
 	(Failure_Kind)(0),               // 0: forkyard.v1.Failure.Kind
 	(ContainerStatus_State)(0),      // 1: forkyard.v1.ContainerStatus.State
@@ -9670,365 +9936,372 @@ var file_api_yard_proto_goTypes = []any{
 	(*Limits)(nil),                  // 11: forkyard.v1.Limits
 	(*Network)(nil),                 // 12: forkyard.v1.Network
 	(*Spec)(nil),                    // 13: forkyard.v1.Spec
-	(*Container)(nil),               // 14: forkyard.v1.Container
-	(*Restart)(nil),                 // 15: forkyard.v1.Restart
-	(*Mount)(nil),                   // 16: forkyard.v1.Mount
-	(*ContainerStatus)(nil),         // 17: forkyard.v1.ContainerStatus
-	(*HostEntry)(nil),               // 18: forkyard.v1.HostEntry
-	(*Dependency)(nil),              // 19: forkyard.v1.Dependency
-	(*Restrictions)(nil),            // 20: forkyard.v1.Restrictions
-	(*Service)(nil),                 // 21: forkyard.v1.Service
-	(*Startup)(nil),                 // 22: forkyard.v1.Startup
-	(*Sandbox)(nil),                 // 23: forkyard.v1.Sandbox
-	(*Usage)(nil),                   // 24: forkyard.v1.Usage
-	(*Snapshot)(nil),                // 25: forkyard.v1.Snapshot
-	(*Image)(nil),                   // 26: forkyard.v1.Image
-	(*Target)(nil),                  // 27: forkyard.v1.Target
-	(*GetRequest)(nil),              // 28: forkyard.v1.GetRequest
-	(*ForkRequest)(nil),             // 29: forkyard.v1.ForkRequest
-	(*Replaced)(nil),                // 30: forkyard.v1.Replaced
-	(*Silence)(nil),                 // 31: forkyard.v1.Silence
-	(*Graft)(nil),                   // 32: forkyard.v1.Graft
-	(*DeleteSnapshotsRequest)(nil),  // 33: forkyard.v1.DeleteSnapshotsRequest
-	(*DeleteSnapshotsResponse)(nil), // 34: forkyard.v1.DeleteSnapshotsResponse
-	(*RenewRunRequest)(nil),         // 35: forkyard.v1.RenewRunRequest
-	(*Renewal)(nil),                 // 36: forkyard.v1.Renewal
-	(*DeclareRestoreRequest)(nil),   // 37: forkyard.v1.DeclareRestoreRequest
-	(*AbandonForkRequest)(nil),      // 38: forkyard.v1.AbandonForkRequest
-	(*ForkResponse)(nil),            // 39: forkyard.v1.ForkResponse
-	(*ListRequest)(nil),             // 40: forkyard.v1.ListRequest
-	(*ListSandboxesResponse)(nil),   // 41: forkyard.v1.ListSandboxesResponse
-	(*ListSnapshotsResponse)(nil),   // 42: forkyard.v1.ListSnapshotsResponse
-	(*UpdateRequest)(nil),           // 43: forkyard.v1.UpdateRequest
-	(*BatchRequest)(nil),            // 44: forkyard.v1.BatchRequest
-	(*Progress)(nil),                // 45: forkyard.v1.Progress
-	(*Outcome)(nil),                 // 46: forkyard.v1.Outcome
-	(*TakeSnapshotRequest)(nil),     // 47: forkyard.v1.TakeSnapshotRequest
-	(*RollbackRequest)(nil),         // 48: forkyard.v1.RollbackRequest
-	(*DiffRequest)(nil),             // 49: forkyard.v1.DiffRequest
-	(*DiffResponse)(nil),            // 50: forkyard.v1.DiffResponse
-	(*Change)(nil),                  // 51: forkyard.v1.Change
-	(*ImportImageRequest)(nil),      // 52: forkyard.v1.ImportImageRequest
-	(*PullImageRequest)(nil),        // 53: forkyard.v1.PullImageRequest
-	(*BuildImageRequest)(nil),       // 54: forkyard.v1.BuildImageRequest
-	(*NameImageRequest)(nil),        // 55: forkyard.v1.NameImageRequest
-	(*ListImagesRequest)(nil),       // 56: forkyard.v1.ListImagesRequest
-	(*ListImagesResponse)(nil),      // 57: forkyard.v1.ListImagesResponse
-	(*StatusRequest)(nil),           // 58: forkyard.v1.StatusRequest
-	(*StatusResponse)(nil),          // 59: forkyard.v1.StatusResponse
-	(*RaiseLevelRequest)(nil),       // 60: forkyard.v1.RaiseLevelRequest
-	(*RaiseLevelResponse)(nil),      // 61: forkyard.v1.RaiseLevelResponse
-	(*HostStatus)(nil),              // 62: forkyard.v1.HostStatus
-	(*Load)(nil),                    // 63: forkyard.v1.Load
-	(*EvictRequest)(nil),            // 64: forkyard.v1.EvictRequest
-	(*DrainRequest)(nil),            // 65: forkyard.v1.DrainRequest
-	(*CollectRequest)(nil),          // 66: forkyard.v1.CollectRequest
-	(*CollectResponse)(nil),         // 67: forkyard.v1.CollectResponse
-	(*FsckRequest)(nil),             // 68: forkyard.v1.FsckRequest
-	(*FsckResponse)(nil),            // 69: forkyard.v1.FsckResponse
-	(*GuestResponse)(nil),           // 70: forkyard.v1.GuestResponse
-	(*ExecRequest)(nil),             // 71: forkyard.v1.ExecRequest
-	(*Keep)(nil),                    // 72: forkyard.v1.Keep
-	(*Window)(nil),                  // 73: forkyard.v1.Window
-	(*ExecEvent)(nil),               // 74: forkyard.v1.ExecEvent
-	(*Started)(nil),                 // 75: forkyard.v1.Started
-	(*Exit)(nil),                    // 76: forkyard.v1.Exit
-	(*CommandLog)(nil),              // 77: forkyard.v1.CommandLog
-	(*PastLog)(nil),                 // 78: forkyard.v1.PastLog
-	(*PastLogs)(nil),                // 79: forkyard.v1.PastLogs
-	(*LogEntry)(nil),                // 80: forkyard.v1.LogEntry
-	(*Stalled)(nil),                 // 81: forkyard.v1.Stalled
-	(*AttachRequest)(nil),           // 82: forkyard.v1.AttachRequest
-	(*InputRequest)(nil),            // 83: forkyard.v1.InputRequest
-	(*SignalRequest)(nil),           // 84: forkyard.v1.SignalRequest
-	(*ResizeRequest)(nil),           // 85: forkyard.v1.ResizeRequest
-	(*CommandInfo)(nil),             // 86: forkyard.v1.CommandInfo
-	(*ListCommandsResponse)(nil),    // 87: forkyard.v1.ListCommandsResponse
-	(*SavedCalls)(nil),              // 88: forkyard.v1.SavedCalls
-	(*ReadFileRequest)(nil),         // 89: forkyard.v1.ReadFileRequest
-	(*ReadFileResponse)(nil),        // 90: forkyard.v1.ReadFileResponse
-	(*WriteFileRequest)(nil),        // 91: forkyard.v1.WriteFileRequest
-	(*WriteArchiveRequest)(nil),     // 92: forkyard.v1.WriteArchiveRequest
-	(*PathRequest)(nil),             // 93: forkyard.v1.PathRequest
-	(*MoveRequest)(nil),             // 94: forkyard.v1.MoveRequest
-	(*FileInfo)(nil),                // 95: forkyard.v1.FileInfo
-	(*StatResponse)(nil),            // 96: forkyard.v1.StatResponse
-	(*ListDirResponse)(nil),         // 97: forkyard.v1.ListDirResponse
-	(*DialRequest)(nil),             // 98: forkyard.v1.DialRequest
-	(*DialResponse)(nil),            // 99: forkyard.v1.DialResponse
-	nil,                             // 100: forkyard.v1.Spec.EnvEntry
-	nil,                             // 101: forkyard.v1.Spec.ServicesEntry
-	nil,                             // 102: forkyard.v1.Container.EnvEntry
-	nil,                             // 103: forkyard.v1.Service.HeadersEntry
-	nil,                             // 104: forkyard.v1.Sandbox.LabelsEntry
-	nil,                             // 105: forkyard.v1.Snapshot.LabelsEntry
-	nil,                             // 106: forkyard.v1.ForkRequest.LabelsEntry
-	nil,                             // 107: forkyard.v1.ForkRequest.DigestsEntry
-	nil,                             // 108: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	nil,                             // 109: forkyard.v1.ListRequest.LabelsEntry
-	nil,                             // 110: forkyard.v1.UpdateRequest.LabelsEntry
-	nil,                             // 111: forkyard.v1.BatchRequest.LabelsEntry
-	nil,                             // 112: forkyard.v1.BatchRequest.GenerationsEntry
-	nil,                             // 113: forkyard.v1.BatchRequest.ServicesEntry
-	nil,                             // 114: forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	nil,                             // 115: forkyard.v1.RollbackRequest.DigestsEntry
-	nil,                             // 116: forkyard.v1.BuildImageRequest.ArgsEntry
-	nil,                             // 117: forkyard.v1.StatusResponse.JanitorVersionsEntry
-	nil,                             // 118: forkyard.v1.StatusResponse.GatewayVersionsEntry
-	nil,                             // 119: forkyard.v1.ExecRequest.EnvEntry
-	nil,                             // 120: forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	nil,                             // 121: forkyard.v1.PastLog.LabelsEntry
-	nil,                             // 122: forkyard.v1.CommandInfo.EnvEntry
-	nil,                             // 123: forkyard.v1.WriteFileRequest.MetadataEntry
-	nil,                             // 124: forkyard.v1.FileInfo.MetadataEntry
-	(*durationpb.Duration)(nil),     // 125: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 126: google.protobuf.Timestamp
+	(*RunOptions)(nil),              // 14: forkyard.v1.RunOptions
+	(*Container)(nil),               // 15: forkyard.v1.Container
+	(*Restart)(nil),                 // 16: forkyard.v1.Restart
+	(*Mount)(nil),                   // 17: forkyard.v1.Mount
+	(*ContainerStatus)(nil),         // 18: forkyard.v1.ContainerStatus
+	(*HostEntry)(nil),               // 19: forkyard.v1.HostEntry
+	(*Dependency)(nil),              // 20: forkyard.v1.Dependency
+	(*Restrictions)(nil),            // 21: forkyard.v1.Restrictions
+	(*Service)(nil),                 // 22: forkyard.v1.Service
+	(*Startup)(nil),                 // 23: forkyard.v1.Startup
+	(*Sandbox)(nil),                 // 24: forkyard.v1.Sandbox
+	(*Usage)(nil),                   // 25: forkyard.v1.Usage
+	(*Snapshot)(nil),                // 26: forkyard.v1.Snapshot
+	(*Image)(nil),                   // 27: forkyard.v1.Image
+	(*Target)(nil),                  // 28: forkyard.v1.Target
+	(*GetRequest)(nil),              // 29: forkyard.v1.GetRequest
+	(*ForkRequest)(nil),             // 30: forkyard.v1.ForkRequest
+	(*Replaced)(nil),                // 31: forkyard.v1.Replaced
+	(*Silence)(nil),                 // 32: forkyard.v1.Silence
+	(*Graft)(nil),                   // 33: forkyard.v1.Graft
+	(*DeleteSnapshotsRequest)(nil),  // 34: forkyard.v1.DeleteSnapshotsRequest
+	(*DeleteSnapshotsResponse)(nil), // 35: forkyard.v1.DeleteSnapshotsResponse
+	(*RenewRunRequest)(nil),         // 36: forkyard.v1.RenewRunRequest
+	(*Renewal)(nil),                 // 37: forkyard.v1.Renewal
+	(*DeclareRestoreRequest)(nil),   // 38: forkyard.v1.DeclareRestoreRequest
+	(*AbandonForkRequest)(nil),      // 39: forkyard.v1.AbandonForkRequest
+	(*ForkResponse)(nil),            // 40: forkyard.v1.ForkResponse
+	(*ListRequest)(nil),             // 41: forkyard.v1.ListRequest
+	(*ListSandboxesResponse)(nil),   // 42: forkyard.v1.ListSandboxesResponse
+	(*ListSnapshotsResponse)(nil),   // 43: forkyard.v1.ListSnapshotsResponse
+	(*UpdateRequest)(nil),           // 44: forkyard.v1.UpdateRequest
+	(*BatchRequest)(nil),            // 45: forkyard.v1.BatchRequest
+	(*Progress)(nil),                // 46: forkyard.v1.Progress
+	(*Outcome)(nil),                 // 47: forkyard.v1.Outcome
+	(*TakeSnapshotRequest)(nil),     // 48: forkyard.v1.TakeSnapshotRequest
+	(*RollbackRequest)(nil),         // 49: forkyard.v1.RollbackRequest
+	(*DiffRequest)(nil),             // 50: forkyard.v1.DiffRequest
+	(*DiffResponse)(nil),            // 51: forkyard.v1.DiffResponse
+	(*Change)(nil),                  // 52: forkyard.v1.Change
+	(*ImportImageRequest)(nil),      // 53: forkyard.v1.ImportImageRequest
+	(*PullImageRequest)(nil),        // 54: forkyard.v1.PullImageRequest
+	(*BuildImageRequest)(nil),       // 55: forkyard.v1.BuildImageRequest
+	(*NameImageRequest)(nil),        // 56: forkyard.v1.NameImageRequest
+	(*ListImagesRequest)(nil),       // 57: forkyard.v1.ListImagesRequest
+	(*ListImagesResponse)(nil),      // 58: forkyard.v1.ListImagesResponse
+	(*StatusRequest)(nil),           // 59: forkyard.v1.StatusRequest
+	(*StatusResponse)(nil),          // 60: forkyard.v1.StatusResponse
+	(*RaiseLevelRequest)(nil),       // 61: forkyard.v1.RaiseLevelRequest
+	(*RaiseLevelResponse)(nil),      // 62: forkyard.v1.RaiseLevelResponse
+	(*HostStatus)(nil),              // 63: forkyard.v1.HostStatus
+	(*Load)(nil),                    // 64: forkyard.v1.Load
+	(*EvictRequest)(nil),            // 65: forkyard.v1.EvictRequest
+	(*DrainRequest)(nil),            // 66: forkyard.v1.DrainRequest
+	(*CollectRequest)(nil),          // 67: forkyard.v1.CollectRequest
+	(*CollectResponse)(nil),         // 68: forkyard.v1.CollectResponse
+	(*FsckRequest)(nil),             // 69: forkyard.v1.FsckRequest
+	(*FsckResponse)(nil),            // 70: forkyard.v1.FsckResponse
+	(*GuestResponse)(nil),           // 71: forkyard.v1.GuestResponse
+	(*ExecRequest)(nil),             // 72: forkyard.v1.ExecRequest
+	(*Keep)(nil),                    // 73: forkyard.v1.Keep
+	(*Window)(nil),                  // 74: forkyard.v1.Window
+	(*ExecEvent)(nil),               // 75: forkyard.v1.ExecEvent
+	(*Started)(nil),                 // 76: forkyard.v1.Started
+	(*Exit)(nil),                    // 77: forkyard.v1.Exit
+	(*CommandLog)(nil),              // 78: forkyard.v1.CommandLog
+	(*PastLog)(nil),                 // 79: forkyard.v1.PastLog
+	(*PastLogs)(nil),                // 80: forkyard.v1.PastLogs
+	(*LogEntry)(nil),                // 81: forkyard.v1.LogEntry
+	(*Stalled)(nil),                 // 82: forkyard.v1.Stalled
+	(*AttachRequest)(nil),           // 83: forkyard.v1.AttachRequest
+	(*InputRequest)(nil),            // 84: forkyard.v1.InputRequest
+	(*SignalRequest)(nil),           // 85: forkyard.v1.SignalRequest
+	(*ResizeRequest)(nil),           // 86: forkyard.v1.ResizeRequest
+	(*CommandInfo)(nil),             // 87: forkyard.v1.CommandInfo
+	(*ListCommandsResponse)(nil),    // 88: forkyard.v1.ListCommandsResponse
+	(*SavedCalls)(nil),              // 89: forkyard.v1.SavedCalls
+	(*ReadFileRequest)(nil),         // 90: forkyard.v1.ReadFileRequest
+	(*ReadFileResponse)(nil),        // 91: forkyard.v1.ReadFileResponse
+	(*WriteFileRequest)(nil),        // 92: forkyard.v1.WriteFileRequest
+	(*WriteArchiveRequest)(nil),     // 93: forkyard.v1.WriteArchiveRequest
+	(*PathRequest)(nil),             // 94: forkyard.v1.PathRequest
+	(*MoveRequest)(nil),             // 95: forkyard.v1.MoveRequest
+	(*FileInfo)(nil),                // 96: forkyard.v1.FileInfo
+	(*StatResponse)(nil),            // 97: forkyard.v1.StatResponse
+	(*ListDirResponse)(nil),         // 98: forkyard.v1.ListDirResponse
+	(*DialRequest)(nil),             // 99: forkyard.v1.DialRequest
+	(*DialResponse)(nil),            // 100: forkyard.v1.DialResponse
+	nil,                             // 101: forkyard.v1.Spec.EnvEntry
+	nil,                             // 102: forkyard.v1.Spec.ServicesEntry
+	(*RunOptions_Ulimit)(nil),       // 103: forkyard.v1.RunOptions.Ulimit
+	(*RunOptions_Tmpfs)(nil),        // 104: forkyard.v1.RunOptions.Tmpfs
+	nil,                             // 105: forkyard.v1.Container.EnvEntry
+	nil,                             // 106: forkyard.v1.Service.HeadersEntry
+	nil,                             // 107: forkyard.v1.Sandbox.LabelsEntry
+	nil,                             // 108: forkyard.v1.Snapshot.LabelsEntry
+	nil,                             // 109: forkyard.v1.ForkRequest.LabelsEntry
+	nil,                             // 110: forkyard.v1.ForkRequest.DigestsEntry
+	nil,                             // 111: forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	nil,                             // 112: forkyard.v1.ListRequest.LabelsEntry
+	nil,                             // 113: forkyard.v1.UpdateRequest.LabelsEntry
+	nil,                             // 114: forkyard.v1.BatchRequest.LabelsEntry
+	nil,                             // 115: forkyard.v1.BatchRequest.GenerationsEntry
+	nil,                             // 116: forkyard.v1.BatchRequest.ServicesEntry
+	nil,                             // 117: forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	nil,                             // 118: forkyard.v1.RollbackRequest.DigestsEntry
+	nil,                             // 119: forkyard.v1.BuildImageRequest.ArgsEntry
+	nil,                             // 120: forkyard.v1.StatusResponse.JanitorVersionsEntry
+	nil,                             // 121: forkyard.v1.StatusResponse.GatewayVersionsEntry
+	nil,                             // 122: forkyard.v1.ExecRequest.EnvEntry
+	nil,                             // 123: forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	nil,                             // 124: forkyard.v1.PastLog.LabelsEntry
+	nil,                             // 125: forkyard.v1.CommandInfo.EnvEntry
+	nil,                             // 126: forkyard.v1.WriteFileRequest.MetadataEntry
+	nil,                             // 127: forkyard.v1.FileInfo.MetadataEntry
+	(*durationpb.Duration)(nil),     // 128: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 129: google.protobuf.Timestamp
 }
 var file_api_yard_proto_depIdxs = []int32{
 	0,   // 0: forkyard.v1.Failure.kind:type_name -> forkyard.v1.Failure.Kind
-	125, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
+	128, // 1: forkyard.v1.Failure.retry_after:type_name -> google.protobuf.Duration
 	8,   // 2: forkyard.v1.Failure.saved:type_name -> forkyard.v1.Saved
 	9,   // 3: forkyard.v1.Failure.salvage:type_name -> forkyard.v1.Salvage
-	76,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
+	77,  // 4: forkyard.v1.Failure.exit:type_name -> forkyard.v1.Exit
 	7,   // 5: forkyard.v1.Failure.otherwise:type_name -> forkyard.v1.Failure
-	126, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
+	129, // 6: forkyard.v1.Saved.at:type_name -> google.protobuf.Timestamp
 	11,  // 7: forkyard.v1.Spec.limits:type_name -> forkyard.v1.Limits
 	12,  // 8: forkyard.v1.Spec.network:type_name -> forkyard.v1.Network
-	100, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
-	22,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
-	101, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
-	125, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
-	20,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
-	14,  // 14: forkyard.v1.Spec.containers:type_name -> forkyard.v1.Container
-	102, // 15: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
-	16,  // 16: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
-	18,  // 17: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
-	22,  // 18: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
-	19,  // 19: forkyard.v1.Container.depends_on:type_name -> forkyard.v1.Dependency
-	15,  // 20: forkyard.v1.Container.restart:type_name -> forkyard.v1.Restart
-	1,   // 21: forkyard.v1.ContainerStatus.state:type_name -> forkyard.v1.ContainerStatus.State
-	2,   // 22: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
-	103, // 23: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
-	3,   // 24: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
-	13,  // 25: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
-	104, // 26: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
-	8,   // 27: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
-	126, // 28: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
-	126, // 29: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
-	24,  // 30: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
-	125, // 31: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
-	17,  // 32: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
-	13,  // 33: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
-	105, // 34: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
-	126, // 35: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
-	126, // 36: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
-	10,  // 37: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
-	13,  // 38: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
-	126, // 39: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
-	26,  // 40: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
-	30,  // 41: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
-	13,  // 42: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
-	106, // 43: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
-	125, // 44: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
-	125, // 45: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
-	32,  // 46: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
-	107, // 47: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
-	26,  // 48: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
-	108, // 49: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
-	125, // 50: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
-	125, // 51: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
-	36,  // 52: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
-	126, // 53: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
-	126, // 54: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
-	126, // 55: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
-	23,  // 56: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	10,  // 57: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
-	109, // 58: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
-	23,  // 59: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
-	25,  // 60: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
-	27,  // 61: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
-	125, // 62: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
-	12,  // 63: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
-	110, // 64: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
-	111, // 65: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
-	125, // 66: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
-	125, // 67: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
-	112, // 68: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
-	113, // 69: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
-	46,  // 70: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
-	7,   // 71: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
-	10,  // 72: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
-	27,  // 73: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
-	114, // 74: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
-	125, // 75: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	27,  // 76: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
-	115, // 77: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
-	51,  // 78: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
-	4,   // 79: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
-	13,  // 80: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
-	116, // 81: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
-	12,  // 82: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
-	26,  // 83: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
-	26,  // 84: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
-	62,  // 85: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
-	117, // 86: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
-	118, // 87: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
-	63,  // 88: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
-	81,  // 89: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
-	27,  // 90: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
-	119, // 91: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
-	125, // 92: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
-	73,  // 93: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
-	120, // 94: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
-	72,  // 95: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
-	75,  // 96: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
-	76,  // 97: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
-	81,  // 98: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
-	25,  // 99: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
-	10,  // 100: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
-	81,  // 101: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
-	80,  // 102: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
-	121, // 103: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
-	126, // 104: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
-	77,  // 105: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
-	78,  // 106: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
-	126, // 107: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
-	76,  // 108: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
-	27,  // 109: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
-	27,  // 110: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
-	27,  // 111: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
-	27,  // 112: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
-	73,  // 113: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
-	122, // 114: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
-	86,  // 115: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
-	86,  // 116: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
-	88,  // 117: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
-	17,  // 118: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
-	27,  // 119: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
-	27,  // 120: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
-	123, // 121: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
-	27,  // 122: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
-	5,   // 123: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
-	27,  // 124: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
-	27,  // 125: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
-	126, // 126: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
-	124, // 127: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
-	95,  // 128: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
-	95,  // 129: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
-	27,  // 130: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
-	21,  // 131: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
-	21,  // 132: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
-	29,  // 133: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
-	38,  // 134: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
-	6,   // 135: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
-	28,  // 136: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
-	40,  // 137: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
-	43,  // 138: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
-	44,  // 139: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
-	44,  // 140: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
-	44,  // 141: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
-	44,  // 142: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
-	44,  // 143: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
-	47,  // 144: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
-	48,  // 145: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
-	28,  // 146: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
-	40,  // 147: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
-	28,  // 148: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
-	33,  // 149: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
-	49,  // 150: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
-	28,  // 151: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
-	40,  // 152: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
-	35,  // 153: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
-	28,  // 154: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
-	52,  // 155: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
-	53,  // 156: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
-	54,  // 157: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
-	55,  // 158: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
-	28,  // 159: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
-	56,  // 160: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
-	28,  // 161: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
-	58,  // 162: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
-	64,  // 163: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
-	65,  // 164: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
-	28,  // 165: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
-	66,  // 166: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
-	68,  // 167: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
-	37,  // 168: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
-	60,  // 169: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
-	71,  // 170: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
-	82,  // 171: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
-	83,  // 172: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
-	84,  // 173: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
-	85,  // 174: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
-	27,  // 175: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
-	89,  // 176: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
-	91,  // 177: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
-	92,  // 178: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
-	93,  // 179: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
-	93,  // 180: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
-	93,  // 181: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
-	93,  // 182: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
-	93,  // 183: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
-	94,  // 184: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
-	98,  // 185: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
-	39,  // 186: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
-	6,   // 187: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
-	31,  // 188: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
-	23,  // 189: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
-	41,  // 190: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
-	23,  // 191: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
-	45,  // 192: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
-	45,  // 193: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
-	45,  // 194: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
-	45,  // 195: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
-	45,  // 196: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
-	25,  // 197: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
-	23,  // 198: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
-	25,  // 199: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
-	42,  // 200: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
-	6,   // 201: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
-	34,  // 202: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
-	50,  // 203: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
-	77,  // 204: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
-	79,  // 205: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
-	36,  // 206: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
-	6,   // 207: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
-	26,  // 208: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
-	26,  // 209: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
-	26,  // 210: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
-	26,  // 211: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
-	26,  // 212: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
-	57,  // 213: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
-	6,   // 214: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
-	59,  // 215: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
-	6,   // 216: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
-	45,  // 217: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
-	6,   // 218: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
-	67,  // 219: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
-	69,  // 220: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
-	6,   // 221: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
-	61,  // 222: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
-	74,  // 223: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
-	74,  // 224: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
-	70,  // 225: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
-	70,  // 226: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
-	70,  // 227: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
-	87,  // 228: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
-	90,  // 229: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
-	70,  // 230: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
-	70,  // 231: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
-	90,  // 232: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
-	96,  // 233: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
-	97,  // 234: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
-	70,  // 235: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
-	70,  // 236: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
-	70,  // 237: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
-	99,  // 238: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
-	186, // [186:239] is the sub-list for method output_type
-	133, // [133:186] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	101, // 9: forkyard.v1.Spec.env:type_name -> forkyard.v1.Spec.EnvEntry
+	23,  // 10: forkyard.v1.Spec.startup:type_name -> forkyard.v1.Startup
+	102, // 11: forkyard.v1.Spec.services:type_name -> forkyard.v1.Spec.ServicesEntry
+	128, // 12: forkyard.v1.Spec.save_every:type_name -> google.protobuf.Duration
+	21,  // 13: forkyard.v1.Spec.restrictions:type_name -> forkyard.v1.Restrictions
+	15,  // 14: forkyard.v1.Spec.containers:type_name -> forkyard.v1.Container
+	14,  // 15: forkyard.v1.Spec.run_options:type_name -> forkyard.v1.RunOptions
+	19,  // 16: forkyard.v1.RunOptions.extra_hosts:type_name -> forkyard.v1.HostEntry
+	103, // 17: forkyard.v1.RunOptions.ulimits:type_name -> forkyard.v1.RunOptions.Ulimit
+	104, // 18: forkyard.v1.RunOptions.tmpfs:type_name -> forkyard.v1.RunOptions.Tmpfs
+	105, // 19: forkyard.v1.Container.env:type_name -> forkyard.v1.Container.EnvEntry
+	17,  // 20: forkyard.v1.Container.mounts:type_name -> forkyard.v1.Mount
+	19,  // 21: forkyard.v1.Container.extra_hosts:type_name -> forkyard.v1.HostEntry
+	23,  // 22: forkyard.v1.Container.startup:type_name -> forkyard.v1.Startup
+	20,  // 23: forkyard.v1.Container.depends_on:type_name -> forkyard.v1.Dependency
+	16,  // 24: forkyard.v1.Container.restart:type_name -> forkyard.v1.Restart
+	1,   // 25: forkyard.v1.ContainerStatus.state:type_name -> forkyard.v1.ContainerStatus.State
+	2,   // 26: forkyard.v1.Dependency.condition:type_name -> forkyard.v1.Dependency.Condition
+	106, // 27: forkyard.v1.Service.headers:type_name -> forkyard.v1.Service.HeadersEntry
+	3,   // 28: forkyard.v1.Sandbox.state:type_name -> forkyard.v1.Sandbox.State
+	13,  // 29: forkyard.v1.Sandbox.spec:type_name -> forkyard.v1.Spec
+	107, // 30: forkyard.v1.Sandbox.labels:type_name -> forkyard.v1.Sandbox.LabelsEntry
+	8,   // 31: forkyard.v1.Sandbox.saved:type_name -> forkyard.v1.Saved
+	129, // 32: forkyard.v1.Sandbox.created:type_name -> google.protobuf.Timestamp
+	129, // 33: forkyard.v1.Sandbox.expires:type_name -> google.protobuf.Timestamp
+	25,  // 34: forkyard.v1.Sandbox.usage:type_name -> forkyard.v1.Usage
+	128, // 35: forkyard.v1.Sandbox.ttl:type_name -> google.protobuf.Duration
+	18,  // 36: forkyard.v1.Usage.containers:type_name -> forkyard.v1.ContainerStatus
+	13,  // 37: forkyard.v1.Snapshot.spec:type_name -> forkyard.v1.Spec
+	108, // 38: forkyard.v1.Snapshot.labels:type_name -> forkyard.v1.Snapshot.LabelsEntry
+	129, // 39: forkyard.v1.Snapshot.created:type_name -> google.protobuf.Timestamp
+	129, // 40: forkyard.v1.Snapshot.expires:type_name -> google.protobuf.Timestamp
+	10,  // 41: forkyard.v1.Snapshot.timing:type_name -> forkyard.v1.Timing
+	13,  // 42: forkyard.v1.Image.spec:type_name -> forkyard.v1.Spec
+	129, // 43: forkyard.v1.Image.created:type_name -> google.protobuf.Timestamp
+	27,  // 44: forkyard.v1.GetRequest.only_if:type_name -> forkyard.v1.Image
+	31,  // 45: forkyard.v1.ForkRequest.replaces:type_name -> forkyard.v1.Replaced
+	13,  // 46: forkyard.v1.ForkRequest.spec:type_name -> forkyard.v1.Spec
+	109, // 47: forkyard.v1.ForkRequest.labels:type_name -> forkyard.v1.ForkRequest.LabelsEntry
+	128, // 48: forkyard.v1.ForkRequest.ttl:type_name -> google.protobuf.Duration
+	128, // 49: forkyard.v1.ForkRequest.queue:type_name -> google.protobuf.Duration
+	33,  // 50: forkyard.v1.ForkRequest.grafts:type_name -> forkyard.v1.Graft
+	110, // 51: forkyard.v1.ForkRequest.digests:type_name -> forkyard.v1.ForkRequest.DigestsEntry
+	27,  // 52: forkyard.v1.ForkRequest.only_if:type_name -> forkyard.v1.Image
+	111, // 53: forkyard.v1.DeleteSnapshotsRequest.labels:type_name -> forkyard.v1.DeleteSnapshotsRequest.LabelsEntry
+	128, // 54: forkyard.v1.RenewRunRequest.lease:type_name -> google.protobuf.Duration
+	128, // 55: forkyard.v1.RenewRunRequest.keep:type_name -> google.protobuf.Duration
+	37,  // 56: forkyard.v1.RenewRunRequest.last:type_name -> forkyard.v1.Renewal
+	129, // 57: forkyard.v1.Renewal.at:type_name -> google.protobuf.Timestamp
+	129, // 58: forkyard.v1.Renewal.others_lapse:type_name -> google.protobuf.Timestamp
+	129, // 59: forkyard.v1.Renewal.others_end:type_name -> google.protobuf.Timestamp
+	24,  // 60: forkyard.v1.ForkResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	10,  // 61: forkyard.v1.ForkResponse.timing:type_name -> forkyard.v1.Timing
+	112, // 62: forkyard.v1.ListRequest.labels:type_name -> forkyard.v1.ListRequest.LabelsEntry
+	24,  // 63: forkyard.v1.ListSandboxesResponse.sandboxes:type_name -> forkyard.v1.Sandbox
+	26,  // 64: forkyard.v1.ListSnapshotsResponse.snapshots:type_name -> forkyard.v1.Snapshot
+	28,  // 65: forkyard.v1.UpdateRequest.target:type_name -> forkyard.v1.Target
+	128, // 66: forkyard.v1.UpdateRequest.ttl:type_name -> google.protobuf.Duration
+	12,  // 67: forkyard.v1.UpdateRequest.network:type_name -> forkyard.v1.Network
+	113, // 68: forkyard.v1.UpdateRequest.labels:type_name -> forkyard.v1.UpdateRequest.LabelsEntry
+	114, // 69: forkyard.v1.BatchRequest.labels:type_name -> forkyard.v1.BatchRequest.LabelsEntry
+	128, // 70: forkyard.v1.BatchRequest.queue:type_name -> google.protobuf.Duration
+	128, // 71: forkyard.v1.BatchRequest.deadline:type_name -> google.protobuf.Duration
+	115, // 72: forkyard.v1.BatchRequest.generations:type_name -> forkyard.v1.BatchRequest.GenerationsEntry
+	116, // 73: forkyard.v1.BatchRequest.services:type_name -> forkyard.v1.BatchRequest.ServicesEntry
+	47,  // 74: forkyard.v1.Progress.outcomes:type_name -> forkyard.v1.Outcome
+	7,   // 75: forkyard.v1.Outcome.failure:type_name -> forkyard.v1.Failure
+	10,  // 76: forkyard.v1.Outcome.timing:type_name -> forkyard.v1.Timing
+	28,  // 77: forkyard.v1.TakeSnapshotRequest.target:type_name -> forkyard.v1.Target
+	117, // 78: forkyard.v1.TakeSnapshotRequest.labels:type_name -> forkyard.v1.TakeSnapshotRequest.LabelsEntry
+	128, // 79: forkyard.v1.TakeSnapshotRequest.ttl:type_name -> google.protobuf.Duration
+	28,  // 80: forkyard.v1.RollbackRequest.target:type_name -> forkyard.v1.Target
+	118, // 81: forkyard.v1.RollbackRequest.digests:type_name -> forkyard.v1.RollbackRequest.DigestsEntry
+	52,  // 82: forkyard.v1.DiffResponse.changes:type_name -> forkyard.v1.Change
+	4,   // 83: forkyard.v1.Change.kind:type_name -> forkyard.v1.Change.Kind
+	13,  // 84: forkyard.v1.ImportImageRequest.spec:type_name -> forkyard.v1.Spec
+	119, // 85: forkyard.v1.BuildImageRequest.args:type_name -> forkyard.v1.BuildImageRequest.ArgsEntry
+	12,  // 86: forkyard.v1.BuildImageRequest.network:type_name -> forkyard.v1.Network
+	27,  // 87: forkyard.v1.NameImageRequest.only_if:type_name -> forkyard.v1.Image
+	27,  // 88: forkyard.v1.ListImagesResponse.images:type_name -> forkyard.v1.Image
+	63,  // 89: forkyard.v1.StatusResponse.hosts:type_name -> forkyard.v1.HostStatus
+	120, // 90: forkyard.v1.StatusResponse.janitor_versions:type_name -> forkyard.v1.StatusResponse.JanitorVersionsEntry
+	121, // 91: forkyard.v1.StatusResponse.gateway_versions:type_name -> forkyard.v1.StatusResponse.GatewayVersionsEntry
+	64,  // 92: forkyard.v1.HostStatus.load:type_name -> forkyard.v1.Load
+	82,  // 93: forkyard.v1.GuestResponse.stalled:type_name -> forkyard.v1.Stalled
+	28,  // 94: forkyard.v1.ExecRequest.target:type_name -> forkyard.v1.Target
+	122, // 95: forkyard.v1.ExecRequest.env:type_name -> forkyard.v1.ExecRequest.EnvEntry
+	128, // 96: forkyard.v1.ExecRequest.timeout:type_name -> google.protobuf.Duration
+	74,  // 97: forkyard.v1.ExecRequest.pty:type_name -> forkyard.v1.Window
+	123, // 98: forkyard.v1.ExecRequest.snapshot_labels:type_name -> forkyard.v1.ExecRequest.SnapshotLabelsEntry
+	73,  // 99: forkyard.v1.ExecRequest.keep:type_name -> forkyard.v1.Keep
+	76,  // 100: forkyard.v1.ExecEvent.started:type_name -> forkyard.v1.Started
+	77,  // 101: forkyard.v1.ExecEvent.exit:type_name -> forkyard.v1.Exit
+	82,  // 102: forkyard.v1.Started.stalled:type_name -> forkyard.v1.Stalled
+	26,  // 103: forkyard.v1.Exit.snapshot:type_name -> forkyard.v1.Snapshot
+	10,  // 104: forkyard.v1.Exit.timing:type_name -> forkyard.v1.Timing
+	82,  // 105: forkyard.v1.Exit.stalled:type_name -> forkyard.v1.Stalled
+	81,  // 106: forkyard.v1.CommandLog.entries:type_name -> forkyard.v1.LogEntry
+	124, // 107: forkyard.v1.PastLog.labels:type_name -> forkyard.v1.PastLog.LabelsEntry
+	129, // 108: forkyard.v1.PastLog.ended:type_name -> google.protobuf.Timestamp
+	78,  // 109: forkyard.v1.PastLog.log:type_name -> forkyard.v1.CommandLog
+	79,  // 110: forkyard.v1.PastLogs.logs:type_name -> forkyard.v1.PastLog
+	129, // 111: forkyard.v1.LogEntry.started:type_name -> google.protobuf.Timestamp
+	77,  // 112: forkyard.v1.LogEntry.exit:type_name -> forkyard.v1.Exit
+	28,  // 113: forkyard.v1.AttachRequest.target:type_name -> forkyard.v1.Target
+	28,  // 114: forkyard.v1.InputRequest.target:type_name -> forkyard.v1.Target
+	28,  // 115: forkyard.v1.SignalRequest.target:type_name -> forkyard.v1.Target
+	28,  // 116: forkyard.v1.ResizeRequest.target:type_name -> forkyard.v1.Target
+	74,  // 117: forkyard.v1.ResizeRequest.window:type_name -> forkyard.v1.Window
+	125, // 118: forkyard.v1.CommandInfo.env:type_name -> forkyard.v1.CommandInfo.EnvEntry
+	87,  // 119: forkyard.v1.ListCommandsResponse.commands:type_name -> forkyard.v1.CommandInfo
+	87,  // 120: forkyard.v1.ListCommandsResponse.ended:type_name -> forkyard.v1.CommandInfo
+	89,  // 121: forkyard.v1.ListCommandsResponse.started_from:type_name -> forkyard.v1.SavedCalls
+	18,  // 122: forkyard.v1.ListCommandsResponse.containers:type_name -> forkyard.v1.ContainerStatus
+	28,  // 123: forkyard.v1.ReadFileRequest.target:type_name -> forkyard.v1.Target
+	28,  // 124: forkyard.v1.WriteFileRequest.target:type_name -> forkyard.v1.Target
+	126, // 125: forkyard.v1.WriteFileRequest.metadata:type_name -> forkyard.v1.WriteFileRequest.MetadataEntry
+	28,  // 126: forkyard.v1.WriteArchiveRequest.target:type_name -> forkyard.v1.Target
+	5,   // 127: forkyard.v1.WriteArchiveRequest.links:type_name -> forkyard.v1.WriteArchiveRequest.Links
+	28,  // 128: forkyard.v1.PathRequest.target:type_name -> forkyard.v1.Target
+	28,  // 129: forkyard.v1.MoveRequest.target:type_name -> forkyard.v1.Target
+	129, // 130: forkyard.v1.FileInfo.modified:type_name -> google.protobuf.Timestamp
+	127, // 131: forkyard.v1.FileInfo.metadata:type_name -> forkyard.v1.FileInfo.MetadataEntry
+	96,  // 132: forkyard.v1.StatResponse.info:type_name -> forkyard.v1.FileInfo
+	96,  // 133: forkyard.v1.ListDirResponse.entries:type_name -> forkyard.v1.FileInfo
+	28,  // 134: forkyard.v1.DialRequest.target:type_name -> forkyard.v1.Target
+	22,  // 135: forkyard.v1.Spec.ServicesEntry.value:type_name -> forkyard.v1.Service
+	22,  // 136: forkyard.v1.BatchRequest.ServicesEntry.value:type_name -> forkyard.v1.Service
+	30,  // 137: forkyard.v1.Yard.Fork:input_type -> forkyard.v1.ForkRequest
+	39,  // 138: forkyard.v1.Yard.AbandonFork:input_type -> forkyard.v1.AbandonForkRequest
+	6,   // 139: forkyard.v1.Yard.WatchSilence:input_type -> forkyard.v1.Empty
+	29,  // 140: forkyard.v1.Yard.GetSandbox:input_type -> forkyard.v1.GetRequest
+	41,  // 141: forkyard.v1.Yard.ListSandboxes:input_type -> forkyard.v1.ListRequest
+	44,  // 142: forkyard.v1.Yard.Update:input_type -> forkyard.v1.UpdateRequest
+	45,  // 143: forkyard.v1.Yard.Pause:input_type -> forkyard.v1.BatchRequest
+	45,  // 144: forkyard.v1.Yard.Hold:input_type -> forkyard.v1.BatchRequest
+	45,  // 145: forkyard.v1.Yard.Resume:input_type -> forkyard.v1.BatchRequest
+	45,  // 146: forkyard.v1.Yard.Destroy:input_type -> forkyard.v1.BatchRequest
+	45,  // 147: forkyard.v1.Yard.Park:input_type -> forkyard.v1.BatchRequest
+	48,  // 148: forkyard.v1.Yard.TakeSnapshot:input_type -> forkyard.v1.TakeSnapshotRequest
+	49,  // 149: forkyard.v1.Yard.Rollback:input_type -> forkyard.v1.RollbackRequest
+	29,  // 150: forkyard.v1.Yard.GetSnapshot:input_type -> forkyard.v1.GetRequest
+	41,  // 151: forkyard.v1.Yard.ListSnapshots:input_type -> forkyard.v1.ListRequest
+	29,  // 152: forkyard.v1.Yard.DeleteSnapshot:input_type -> forkyard.v1.GetRequest
+	34,  // 153: forkyard.v1.Yard.DeleteSnapshots:input_type -> forkyard.v1.DeleteSnapshotsRequest
+	50,  // 154: forkyard.v1.Yard.Diff:input_type -> forkyard.v1.DiffRequest
+	29,  // 155: forkyard.v1.Yard.GetLog:input_type -> forkyard.v1.GetRequest
+	41,  // 156: forkyard.v1.Yard.ListLogs:input_type -> forkyard.v1.ListRequest
+	36,  // 157: forkyard.v1.Yard.RenewRun:input_type -> forkyard.v1.RenewRunRequest
+	29,  // 158: forkyard.v1.Yard.ForgetRun:input_type -> forkyard.v1.GetRequest
+	53,  // 159: forkyard.v1.Yard.ImportImage:input_type -> forkyard.v1.ImportImageRequest
+	54,  // 160: forkyard.v1.Yard.PullImage:input_type -> forkyard.v1.PullImageRequest
+	55,  // 161: forkyard.v1.Yard.BuildImage:input_type -> forkyard.v1.BuildImageRequest
+	56,  // 162: forkyard.v1.Yard.NameImage:input_type -> forkyard.v1.NameImageRequest
+	29,  // 163: forkyard.v1.Yard.GetImage:input_type -> forkyard.v1.GetRequest
+	57,  // 164: forkyard.v1.Yard.ListImages:input_type -> forkyard.v1.ListImagesRequest
+	29,  // 165: forkyard.v1.Yard.DeleteImage:input_type -> forkyard.v1.GetRequest
+	59,  // 166: forkyard.v1.Yard.Status:input_type -> forkyard.v1.StatusRequest
+	65,  // 167: forkyard.v1.Yard.Evict:input_type -> forkyard.v1.EvictRequest
+	66,  // 168: forkyard.v1.Yard.Drain:input_type -> forkyard.v1.DrainRequest
+	29,  // 169: forkyard.v1.Yard.ForgetHost:input_type -> forkyard.v1.GetRequest
+	67,  // 170: forkyard.v1.Yard.Collect:input_type -> forkyard.v1.CollectRequest
+	69,  // 171: forkyard.v1.Yard.Fsck:input_type -> forkyard.v1.FsckRequest
+	38,  // 172: forkyard.v1.Yard.DeclareRestore:input_type -> forkyard.v1.DeclareRestoreRequest
+	61,  // 173: forkyard.v1.Yard.RaiseLevel:input_type -> forkyard.v1.RaiseLevelRequest
+	72,  // 174: forkyard.v1.Guest.Exec:input_type -> forkyard.v1.ExecRequest
+	83,  // 175: forkyard.v1.Guest.Attach:input_type -> forkyard.v1.AttachRequest
+	84,  // 176: forkyard.v1.Guest.Input:input_type -> forkyard.v1.InputRequest
+	85,  // 177: forkyard.v1.Guest.Signal:input_type -> forkyard.v1.SignalRequest
+	86,  // 178: forkyard.v1.Guest.Resize:input_type -> forkyard.v1.ResizeRequest
+	28,  // 179: forkyard.v1.Guest.ListCommands:input_type -> forkyard.v1.Target
+	90,  // 180: forkyard.v1.Guest.ReadFile:input_type -> forkyard.v1.ReadFileRequest
+	92,  // 181: forkyard.v1.Guest.WriteFile:input_type -> forkyard.v1.WriteFileRequest
+	93,  // 182: forkyard.v1.Guest.WriteArchive:input_type -> forkyard.v1.WriteArchiveRequest
+	94,  // 183: forkyard.v1.Guest.ReadArchive:input_type -> forkyard.v1.PathRequest
+	94,  // 184: forkyard.v1.Guest.Stat:input_type -> forkyard.v1.PathRequest
+	94,  // 185: forkyard.v1.Guest.ListDir:input_type -> forkyard.v1.PathRequest
+	94,  // 186: forkyard.v1.Guest.MakeDir:input_type -> forkyard.v1.PathRequest
+	94,  // 187: forkyard.v1.Guest.Remove:input_type -> forkyard.v1.PathRequest
+	95,  // 188: forkyard.v1.Guest.Move:input_type -> forkyard.v1.MoveRequest
+	99,  // 189: forkyard.v1.Guest.Dial:input_type -> forkyard.v1.DialRequest
+	40,  // 190: forkyard.v1.Yard.Fork:output_type -> forkyard.v1.ForkResponse
+	6,   // 191: forkyard.v1.Yard.AbandonFork:output_type -> forkyard.v1.Empty
+	32,  // 192: forkyard.v1.Yard.WatchSilence:output_type -> forkyard.v1.Silence
+	24,  // 193: forkyard.v1.Yard.GetSandbox:output_type -> forkyard.v1.Sandbox
+	42,  // 194: forkyard.v1.Yard.ListSandboxes:output_type -> forkyard.v1.ListSandboxesResponse
+	24,  // 195: forkyard.v1.Yard.Update:output_type -> forkyard.v1.Sandbox
+	46,  // 196: forkyard.v1.Yard.Pause:output_type -> forkyard.v1.Progress
+	46,  // 197: forkyard.v1.Yard.Hold:output_type -> forkyard.v1.Progress
+	46,  // 198: forkyard.v1.Yard.Resume:output_type -> forkyard.v1.Progress
+	46,  // 199: forkyard.v1.Yard.Destroy:output_type -> forkyard.v1.Progress
+	46,  // 200: forkyard.v1.Yard.Park:output_type -> forkyard.v1.Progress
+	26,  // 201: forkyard.v1.Yard.TakeSnapshot:output_type -> forkyard.v1.Snapshot
+	24,  // 202: forkyard.v1.Yard.Rollback:output_type -> forkyard.v1.Sandbox
+	26,  // 203: forkyard.v1.Yard.GetSnapshot:output_type -> forkyard.v1.Snapshot
+	43,  // 204: forkyard.v1.Yard.ListSnapshots:output_type -> forkyard.v1.ListSnapshotsResponse
+	6,   // 205: forkyard.v1.Yard.DeleteSnapshot:output_type -> forkyard.v1.Empty
+	35,  // 206: forkyard.v1.Yard.DeleteSnapshots:output_type -> forkyard.v1.DeleteSnapshotsResponse
+	51,  // 207: forkyard.v1.Yard.Diff:output_type -> forkyard.v1.DiffResponse
+	78,  // 208: forkyard.v1.Yard.GetLog:output_type -> forkyard.v1.CommandLog
+	80,  // 209: forkyard.v1.Yard.ListLogs:output_type -> forkyard.v1.PastLogs
+	37,  // 210: forkyard.v1.Yard.RenewRun:output_type -> forkyard.v1.Renewal
+	6,   // 211: forkyard.v1.Yard.ForgetRun:output_type -> forkyard.v1.Empty
+	27,  // 212: forkyard.v1.Yard.ImportImage:output_type -> forkyard.v1.Image
+	27,  // 213: forkyard.v1.Yard.PullImage:output_type -> forkyard.v1.Image
+	27,  // 214: forkyard.v1.Yard.BuildImage:output_type -> forkyard.v1.Image
+	27,  // 215: forkyard.v1.Yard.NameImage:output_type -> forkyard.v1.Image
+	27,  // 216: forkyard.v1.Yard.GetImage:output_type -> forkyard.v1.Image
+	58,  // 217: forkyard.v1.Yard.ListImages:output_type -> forkyard.v1.ListImagesResponse
+	6,   // 218: forkyard.v1.Yard.DeleteImage:output_type -> forkyard.v1.Empty
+	60,  // 219: forkyard.v1.Yard.Status:output_type -> forkyard.v1.StatusResponse
+	6,   // 220: forkyard.v1.Yard.Evict:output_type -> forkyard.v1.Empty
+	46,  // 221: forkyard.v1.Yard.Drain:output_type -> forkyard.v1.Progress
+	6,   // 222: forkyard.v1.Yard.ForgetHost:output_type -> forkyard.v1.Empty
+	68,  // 223: forkyard.v1.Yard.Collect:output_type -> forkyard.v1.CollectResponse
+	70,  // 224: forkyard.v1.Yard.Fsck:output_type -> forkyard.v1.FsckResponse
+	6,   // 225: forkyard.v1.Yard.DeclareRestore:output_type -> forkyard.v1.Empty
+	62,  // 226: forkyard.v1.Yard.RaiseLevel:output_type -> forkyard.v1.RaiseLevelResponse
+	75,  // 227: forkyard.v1.Guest.Exec:output_type -> forkyard.v1.ExecEvent
+	75,  // 228: forkyard.v1.Guest.Attach:output_type -> forkyard.v1.ExecEvent
+	71,  // 229: forkyard.v1.Guest.Input:output_type -> forkyard.v1.GuestResponse
+	71,  // 230: forkyard.v1.Guest.Signal:output_type -> forkyard.v1.GuestResponse
+	71,  // 231: forkyard.v1.Guest.Resize:output_type -> forkyard.v1.GuestResponse
+	88,  // 232: forkyard.v1.Guest.ListCommands:output_type -> forkyard.v1.ListCommandsResponse
+	91,  // 233: forkyard.v1.Guest.ReadFile:output_type -> forkyard.v1.ReadFileResponse
+	71,  // 234: forkyard.v1.Guest.WriteFile:output_type -> forkyard.v1.GuestResponse
+	71,  // 235: forkyard.v1.Guest.WriteArchive:output_type -> forkyard.v1.GuestResponse
+	91,  // 236: forkyard.v1.Guest.ReadArchive:output_type -> forkyard.v1.ReadFileResponse
+	97,  // 237: forkyard.v1.Guest.Stat:output_type -> forkyard.v1.StatResponse
+	98,  // 238: forkyard.v1.Guest.ListDir:output_type -> forkyard.v1.ListDirResponse
+	71,  // 239: forkyard.v1.Guest.MakeDir:output_type -> forkyard.v1.GuestResponse
+	71,  // 240: forkyard.v1.Guest.Remove:output_type -> forkyard.v1.GuestResponse
+	71,  // 241: forkyard.v1.Guest.Move:output_type -> forkyard.v1.GuestResponse
+	100, // 242: forkyard.v1.Guest.Dial:output_type -> forkyard.v1.DialResponse
+	190, // [190:243] is the sub-list for method output_type
+	137, // [137:190] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_api_yard_proto_init() }
@@ -10037,33 +10310,33 @@ func file_api_yard_proto_init() {
 		return
 	}
 	file_api_yard_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[23].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[24].OneofWrappers = []any{
 		(*ForkRequest_Snapshot)(nil),
 		(*ForkRequest_Image)(nil),
 		(*ForkRequest_Replaces)(nil),
 	}
-	file_api_yard_proto_msgTypes[26].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[27].OneofWrappers = []any{
 		(*Graft_Snapshot)(nil),
 		(*Graft_Image)(nil),
 	}
-	file_api_yard_proto_msgTypes[64].OneofWrappers = []any{}
 	file_api_yard_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[68].OneofWrappers = []any{
+	file_api_yard_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[69].OneofWrappers = []any{
 		(*ExecEvent_Started)(nil),
 		(*ExecEvent_Stdout)(nil),
 		(*ExecEvent_Stderr)(nil),
 		(*ExecEvent_Exit)(nil),
 	}
-	file_api_yard_proto_msgTypes[70].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[75].OneofWrappers = []any{}
-	file_api_yard_proto_msgTypes[77].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[71].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[76].OneofWrappers = []any{}
+	file_api_yard_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_yard_proto_rawDesc), len(file_api_yard_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   119,
+			NumMessages:   122,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -45,6 +45,7 @@ type Client struct {
 
 	pool         *pool
 	caFile       string
+	trust        *tls.Config
 	patience     time.Duration
 	etcdPatience time.Duration
 	onRetry      func(error)
@@ -117,6 +118,7 @@ func New(urls, key string, options ...Option) (*Client, error) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", c.caFile)
 		}
 	}
+	c.trust = config.Clone()
 	var err error
 	if c.pool, err = newPool(urls, key, config); err != nil {
 		return nil, err
@@ -166,6 +168,9 @@ func (c *Client) Close() {
 	}
 	c.pool.close()
 }
+
+// TLSConfig returns what the client trusts, for a caller that makes its own connections to a gateway.
+func (c *Client) TLSConfig() *tls.Config { return c.trust.Clone() }
 
 // NewKey returns a fresh idempotency key.
 func NewKey() string { return rand.Text() }

@@ -193,3 +193,26 @@ func (c *Conn) RemoteAddr() net.Addr             { return c.addr }
 func (c *Conn) SetDeadline(time.Time) error      { return os.ErrNoDeadline }
 func (c *Conn) SetReadDeadline(time.Time) error  { return os.ErrNoDeadline }
 func (c *Conn) SetWriteDeadline(time.Time) error { return os.ErrNoDeadline }
+
+// Relay passes a local connection on to a port of the sandbox, and closes it at the end. After a failure it is reset.
+func (s *Sandbox) Relay(ctx context.Context, outer *net.TCPConn, port uint16) error {
+	defer outer.Close()
+	_ = outer.SetLinger(0) // only a reset tells half of an answer from a whole one
+	inner, err := s.Dial(ctx, port)
+	if err != nil {
+		return err
+	}
+	defer inner.Abort()
+	go func() {
+		if _, err := io.Copy(inner, outer); err != nil && !errors.Is(err, io.EOF) { // which says that the other end has finished
+			inner.Abort()
+		}
+		_ = inner.CloseWrite()
+	}()
+	if _, err = io.Copy(outer, inner); err != nil {
+		return err
+	}
+	_ = outer.SetLinger(-1)
+	_ = outer.CloseWrite() // if the client has gone, the other direction notices
+	return inner.Wait()
+}

@@ -195,6 +195,31 @@ func ContextFromTar(r io.Reader, dockerfile string) (*Files, error) {
 	return files, nil
 }
 
+// ContextWithDockerfile is for an uncompressed tar as Docker's clients send it: they have left out what is ignored, and put the Dockerfile in.
+func ContextWithDockerfile(r io.Reader, name string) (_ *Files, dockerfile string, err error) {
+	files, err := readTar(r, newAccount(), false)
+	if err != nil {
+		return nil, "", err
+	}
+	var text strings.Builder
+	switch e := files.entries[files.resolve(name)]; {
+	case e == nil || e.open == nil:
+		err = invalid("the build context has no Dockerfile called %.200q", name)
+	case e.header.Size > maxText:
+		err = tooLarge("a Dockerfile has at most %d MiB", maxText>>20)
+	default:
+		err = e.writeTo(&text)
+	}
+	if err == nil { // which drops the Dockerfile too, if that is ignored
+		err = files.dropIgnored(files.ignoreFileOf(text.String()))
+	}
+	if err != nil {
+		files.Close()
+		return nil, "", err
+	}
+	return files, text.String(), nil
+}
+
 func (f *Files) ignoreFileOf(dockerfile string) string {
 	isIt := func(name string) bool {
 		var text strings.Builder

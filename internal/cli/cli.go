@@ -29,7 +29,7 @@ const patience, etcdPatience = 90 * time.Second, 10 * time.Minute
 func AddCommands(root *cobra.Command) {
 	AddGroup(root, "Sandboxes",
 		createCommand(), execCommand(), shellCommand(), attachCommand(), logsCommand(), cpCommand(), forwardCommand(),
-		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), holdCommand(), resumeCommand(), rmCommand(), dockerHostCommand())
+		lsCommand(), inspectCommand(), updateCommand(), pauseCommand(), holdCommand(), resumeCommand(), rmCommand(), dockerHostCommand(), dockerProxyCommand())
 	AddGroup(root, "Snapshots and images",
 		snapshotCommand(), forkCommand(), debugCommand(), rollbackCommand(), treeCommand(), diffCommand(), imageCommand())
 	AddGroup(root, "Operating a cluster",

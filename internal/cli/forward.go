@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/forkyard/forkyard/client"
 )
 
 func forwardCommand() *cobra.Command {
@@ -47,32 +45,10 @@ func forwardCommand() *cobra.Command {
 				return err
 			}
 			go func() {
-				if err := relay(ctx, conn.(*net.TCPConn), box, uint16(port)); err != nil && ctx.Err() == nil {
+				if err := box.Relay(ctx, conn.(*net.TCPConn), uint16(port)); err != nil && ctx.Err() == nil {
 					s.remark("%v", err)
 				}
 			}()
 		}
 	})
-}
-
-func relay(ctx context.Context, outer *net.TCPConn, box *client.Sandbox, port uint16) error {
-	defer outer.Close()
-	_ = outer.SetLinger(0) // only a reset tells half of an answer from a whole one
-	inner, err := box.Dial(ctx, port)
-	if err != nil {
-		return err
-	}
-	defer inner.Abort()
-	go func() {
-		if _, err := io.Copy(inner, outer); err != nil && !errors.Is(err, io.EOF) { // which says that the other end has finished
-			inner.Abort()
-		}
-		_ = inner.CloseWrite()
-	}()
-	if _, err = io.Copy(outer, inner); err != nil {
-		return err
-	}
-	_ = outer.SetLinger(-1)
-	_ = outer.CloseWrite() // if the client has gone, the other direction notices
-	return inner.Wait()
 }

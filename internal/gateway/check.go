@@ -132,6 +132,9 @@ func inherit(base, change *api.Spec) *api.Spec {
 		if len(from.GetContainers()) > 0 {
 			spec.Containers = nil
 		}
+		if from.GetRunOptions() != nil {
+			spec.RunOptions = nil
+		}
 		if from.GetSaveEvery() != nil {
 			spec.SaveEvery = nil
 		}

@@ -51,6 +51,20 @@ func checkForkOfContainers(req *api.ForkRequest, at level.Level) error {
 	}
 }
 
+// checkRunOptions is for any fork, and passes one that gives none.
+func checkRunOptions(req *api.ForkRequest, at level.Level) error {
+	switch options := req.Spec.GetRunOptions(); {
+	case options == nil:
+		return nil
+	case at < level.Four:
+		return invalid("a host name, an added host, a tmpfs, or a ulimit other than nofile needs `forkyard raise-level`")
+	case req.GetImage() == "":
+		return invalid("run_options are only for a sandbox that starts from an image")
+	default:
+		return options.Check()
+	}
+}
+
 // containerGrafts returns what makes the disk of a sandbox with containers. sandbox.ContainersDisk describes them.
 func containerGrafts(containers []*api.Container) (grafts []*api.Graft) {
 	for _, c := range containers {

@@ -43,8 +43,8 @@ func (g *Gateway) startE2B(ctx context.Context, keys []string, options e2b.Optio
 		listener.Close()
 		return err
 	}
-	g.self, g.docker = self, docker.New(ctx, strict, keys, g.ledger.Level)
 	g.builder, g.compose = builder.New(self), compose.New(self)
+	g.self, g.docker = self, docker.New(ctx, strict, g.builder, keys, g.ledger.Level)
 	g.e2b = e2b.New(ctx, e2b.Config{Client: self, Builder: g.builder, APIKeys: keys, Options: options})
 	go func() {
 		defer self.Close()

@@ -66,7 +66,7 @@ func (g *Gateway) Fork(ctx context.Context, req *api.ForkRequest) (*api.ForkResp
 	if req.Spec.GetRestrictions() != nil && g.ledger.Level() < level.Four {
 		return nil, invalid("dropping a capability, or no-new-privileges, needs `forkyard raise-level`")
 	}
-	if err := checkForkOfContainers(req, g.ledger.Level()); err != nil {
+	if err := cmp.Or(checkForkOfContainers(req, g.ledger.Level()), checkRunOptions(req, g.ledger.Level())); err != nil {
 		return nil, err
 	}
 	if req.GetReplaces() != nil {
@@ -123,6 +123,9 @@ func (g *Gateway) record(ctx context.Context, req *api.ForkRequest, deadline tim
 		return nil, 0, err
 	}
 	spec, labels := inherit(from.spec, req.Spec), merged(from.labels, req.Labels)
+	if spec.RunOptions != nil && len(spec.Containers) > 0 {
+		return nil, 0, invalid("an image with containers takes no host name, ulimit or tmpfs")
+	}
 	// The ledger bounds the labels, as it did the snapshot's: whatever was saved can be forked.
 	if err := cmp.Or(checkSpec(spec), checkSavesAndServices(spec)); err != nil {
 		return nil, 0, err

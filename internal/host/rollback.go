@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/ledger"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -69,6 +71,9 @@ func (h *Host) rollbackLocked(ctx context.Context, b *box, req *api.RollbackRequ
 		}
 		if !snap.Spec.HasContainersOf(b.record.Spec) {
 			return api.Errorf(api.Invalid, "the snapshot has other containers than this sandbox; fork it instead")
+		}
+		if !proto.Equal(snap.Spec.GetRunOptions(), b.record.Spec.GetRunOptions()) {
+			return api.Errorf(api.Invalid, "the snapshot has another host name, other ulimits or another tmpfs than this sandbox; fork it instead")
 		}
 		if !snap.Root.Equal(passed) {
 			err = h.checkRollback(ctx, snap, b.record.Spec, req.Force)

@@ -261,7 +261,7 @@ type Image struct {
 func (i *Image) SpecToStart() *api.Spec {
 	spec := proto.CloneOf(i.Spec)
 	if spec != nil {
-		spec.Services, spec.Restrictions = nil, nil
+		spec.Services, spec.Restrictions, spec.RunOptions = nil, nil, nil
 		if spec.Network != nil {
 			spec.Network = &api.Network{}
 		}

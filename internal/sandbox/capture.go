@@ -225,7 +225,7 @@ func (cs *captures) write(ctx context.Context, sink pack.Sink, at *instant) (*Ca
 		Room: &DiskRoom{Own: at.image.Room.Own, Inherited: at.image.Room.Inherited, Free: at.image.Room.Free},
 
 		LeftImageUnixNs: s.leftImage.UnixNano(), GraftsLeftImage: s.graftsLeftImage, Requests: at.requests, KnownNames: s.saveKnownNames(),
-		PeakDiskBytes: peakDisk, BootedUnixNs: s.clock.booted, CpuUs: cpu, Containers: s.containers,
+		PeakDiskBytes: peakDisk, BootedUnixNs: s.clock.booted, CpuUs: cpu, Containers: s.containers, HasOwnNames: hasOwnNames(s.spec),
 	})
 	if err != nil {
 		return nil, api.Errorf(api.Uncapturable, "encode the sandbox's state: %v", err)

@@ -58,6 +58,8 @@ func (s forCommands) LookUpUser(container int, name string) (user files.User, er
 	return user, cmp.Or(closed, err)
 }
 
+func (s forCommands) EmptyTmpfs() error { return emptyTmpfs(s.Disks.rootFS(), s.spec) }
+
 func (s forCommands) Call(ctx context.Context, f func(context.Context) error) error {
 	return s.call(ctx, f)
 }

@@ -30,7 +30,11 @@ func (ds *Disks) rootAt(root *os.File) files.Root {
 	if root != ds.root {
 		return files.NewRoot(root, ds.owner).WithVolumes()
 	}
-	return files.NewRoot(root, ds.owner)
+	whole := files.NewRoot(root, ds.owner)
+	for _, m := range tmpfsMounts(whole, ds.sandbox.spec) {
+		whole.Remounted = append(whole.Remounted, m.Target)
+	}
+	return whole
 }
 
 // forFiles is a sandbox, or one of its containers, as package files sees it.

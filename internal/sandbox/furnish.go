@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/sandbox/egress"
@@ -20,8 +21,7 @@ func (l *launcher) launchFirst(ctx context.Context, options process.RestoreOptio
 		if len(s.spec.Containers) > 0 {
 			return root.Furnish(s.spec.Containers[container].Host(), hostsOf(s.spec, container))
 		}
-		own := []*api.HostEntry{{Name: jail.Hostname, Address: egress.Address.String()}}
-		return cmp.Or(root.Furnish(jail.Hostname, own), root.MakeWorkdir(files.Absolute(s.spec.Workdir, "")))
+		return cmp.Or(giveNames(root, s.spec), emptyTmpfs(root, s.spec), root.MakeWorkdir(files.Absolute(s.spec.Workdir, "")))
 	})
 	if err := cmp.Or(err, forServices{s}.name()); err != nil {
 		return err
@@ -36,6 +36,60 @@ func (l *launcher) launchFirst(ctx context.Context, options process.RestoreOptio
 		}
 	}
 	return nil
+}
+
+// refurnish is for an image that has run, and has no containers.
+func (ds *Disks) refurnish(state *State) error {
+	root, spec := ds.rootFS(), ds.sandbox.spec
+	if state.HasOwnNames || hasOwnNames(spec) {
+		if err := giveNames(root, spec); err != nil {
+			return err
+		}
+	}
+	if len(spec.RunOptions.GetTmpfs()) > 0 && len(state.Processes) > 0 {
+		inUse, err := process.PathsInUse(state.Processes, containers(nil).pathOnDisk)
+		if err != nil {
+			return err
+		}
+		for _, dir := range tmpfsMounts(root, spec) {
+			for name := range inUse {
+				if strings.HasPrefix(name, dir.Target+"/") {
+					return api.Errorf(api.Invalid, "the tmpfs at %s would hide %q, which a process of the image is using", dir.Target, name)
+				}
+			}
+		}
+	}
+	err := emptyTmpfs(root, spec)
+	_ = root.MakeWorkdir(files.Absolute(spec.Workdir, "")) // or else its commands say what is wrong
+	return err
+}
+
+func hasOwnNames(spec *api.Spec) bool {
+	return spec.RunOptions.GetHostname() != "" || len(spec.RunOptions.GetExtraHosts()) > 0
+}
+
+func giveNames(root files.Root, spec *api.Spec) error {
+	own := &api.HostEntry{Name: cmp.Or(spec.RunOptions.GetHostname(), jail.Hostname), Address: egress.Address.String()}
+	return root.Furnish(own.Name, append(slices.Clone(spec.RunOptions.GetExtraHosts()), own))
+}
+
+func emptyTmpfs(root files.Root, spec *api.Spec) error {
+	for _, dir := range spec.RunOptions.GetTmpfs() {
+		if err := root.MakeEmpty(dir.Path, files.User{UID: dir.Uid, GID: dir.Gid}, dir.Mode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tmpfsMounts leaves out one whose path no longer leads to a directory, as a program has renamed one above it.
+func tmpfsMounts(root files.Root, spec *api.Spec) (mounts []jail.Remount) {
+	for _, dir := range spec.RunOptions.GetTmpfs() {
+		if target, err := root.FindDirectory(dir.Path); err == nil {
+			mounts = append(mounts, jail.Remount{Target: target, NoExec: dir.NoExec, NoSUID: dir.NoSuid, ReadOnly: dir.ReadOnly})
+		}
+	}
+	return mounts
 }
 
 // inEachRoot calls f for the sandbox's root, or for each container's without its volumes. It needs the gate.

@@ -58,6 +58,7 @@ func (l *launcher) launch(ctx context.Context, image *process.Image, options pro
 	live, onExit := func(container int) map[string]string { return l.liveFiles(gauge, container) }, s.commands.HearExits()
 	j, err := s.rt.jails.Start(ctx, jail.Options{
 		ID: s.id, Shown: shown, Live: live(0), Containers: s.containers.forJail(live, onExit),
+		Hostname: s.spec.RunOptions.GetHostname(), Remounts: tmpfsMounts(s.Disks.rootFS(), s.spec),
 		Root: int(root.Fd()), Owner: s.Disks.owner, Offsets: s.clock.offsets(), OnExit: onExit,
 		MemoryBytes: s.Resources.memoryLimit().Bytes(), Processes: uint64(s.limits.Processes), CPUWeight: uint64(s.limits.CpuWeight),
 	})

@@ -11,7 +11,6 @@ import (
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/sandbox/disk"
-	"github.com/forkyard/forkyard/internal/sandbox/files"
 	"github.com/forkyard/forkyard/internal/sandbox/process"
 	"github.com/forkyard/forkyard/internal/sandbox/stall"
 	"github.com/forkyard/forkyard/internal/store/snapshot"
@@ -220,7 +219,9 @@ func (l *launcher) boot(ctx context.Context, root snapshot.Root, manifest *snaps
 			image = nil
 		}
 		if s.fromImage && len(s.containers) == 0 {
-			_ = s.Disks.rootFS().MakeWorkdir(files.Absolute(s.spec.Workdir, "")) // or else its commands say what is wrong
+			if err := s.Disks.refurnish(state); err != nil {
+				return err
+			}
 		}
 		if child { // a resume has the names already
 			if err := (forServices{s}).name(); err != nil {

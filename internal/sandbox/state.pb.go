@@ -58,6 +58,8 @@ type State struct {
 	BootedUnixNs int64 `protobuf:"varint,9,opt,name=booted_unix_ns,json=bootedUnixNs,proto3" json:"booted_unix_ns,omitempty"`
 	// From level 4: the CPU time that it and its ancestors have used.
 	CpuUs uint64 `protobuf:"varint,10,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	// From level 4: /etc/hostname or /etc/hosts has what forkyard.v1.RunOptions asked for.
+	HasOwnNames bool `protobuf:"varint,251,opt,name=has_own_names,json=hasOwnNames,proto3" json:"has_own_names,omitempty"`
 	// From level 4: its containers, if it has any and has run.
 	Containers    []*ContainerState `protobuf:"bytes,11,rep,name=containers,proto3" json:"containers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -232,6 +234,13 @@ func (x *State) GetCpuUs() uint64 {
 		return x.CpuUs
 	}
 	return 0
+}
+
+func (x *State) GetHasOwnNames() bool {
+	if x != nil {
+		return x.HasOwnNames
+	}
+	return false
 }
 
 func (x *State) GetContainers() []*ContainerState {
@@ -631,7 +640,7 @@ var File_internal_sandbox_state_proto protoreflect.FileDescriptor
 
 const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xd8\a\n" +
+	"\x1cinternal/sandbox/state.proto\x12\x10forkyard.sandbox\x1a$internal/sandbox/command/state.proto\x1a$internal/sandbox/service/state.proto\"\xfd\a\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tprocesses\x18\x02 \x01(\fR\tprocesses\x12\x14\n" +
@@ -655,7 +664,8 @@ const file_internal_sandbox_state_proto_rawDesc = "" +
 	"\x0fpeak_disk_bytes\x18\xc8\x01 \x01(\x04R\rpeakDiskBytes\x12$\n" +
 	"\x0ebooted_unix_ns\x18\t \x01(\x03R\fbootedUnixNs\x12\x15\n" +
 	"\x06cpu_us\x18\n" +
-	" \x01(\x04R\x05cpuUs\x12@\n" +
+	" \x01(\x04R\x05cpuUs\x12#\n" +
+	"\rhas_own_names\x18\xfb\x01 \x01(\bR\vhasOwnNames\x12@\n" +
 	"\n" +
 	"containers\x18\v \x03(\v2 .forkyard.sandbox.ContainerStateR\n" +
 	"containers\x1aB\n" +

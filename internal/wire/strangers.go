@@ -81,8 +81,13 @@ func publicConnOf(c net.Conn) *publicConn {
 	return c.(*publicConn)
 }
 
-// Socket returns what lies beneath a connection that a handler of ServePublic has hijacked.
-func Socket(c net.Conn) *net.TCPConn { return publicConnOf(c).Conn.(*net.TCPConn) }
+// Socket returns what lies beneath a connection that a handler of ServePublic, or of a plain TCP listener, has hijacked.
+func Socket(c net.Conn) *net.TCPConn {
+	if plain, ok := c.(*net.TCPConn); ok {
+		return plain
+	}
+	return publicConnOf(c).Conn.(*net.TCPConn)
+}
 
 type publicListener struct {
 	net.Listener

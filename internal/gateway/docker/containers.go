@@ -154,6 +154,9 @@ func (h *Handler) create(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(decode(r, &req), checkPlatform(r)); err != nil {
 		return err
 	}
+	if err := req.HostConfig.PortBindings.check(r); err != nil {
+		return err
+	}
 	name := strings.TrimPrefix(r.URL.Query().Get("name"), "/")
 	if name != "" && !namePattern.MatchString(name) {
 		return api.Errorf(api.Invalid, "Invalid container name (%.80s), only %s are allowed", name, namePattern)
@@ -211,7 +214,7 @@ func (h *Handler) checkName(ctx context.Context, name, self string) error {
 }
 
 func (h *Handler) fork(ctx context.Context, req createRequest, name string, image *api.Image) (*client.Sandbox, error) {
-	spec, err := req.spec(image.Spec)
+	spec, err := req.spec(image.Spec, h.level())
 	if err != nil {
 		return nil, err
 	}

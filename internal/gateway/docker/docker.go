@@ -25,6 +25,7 @@ import (
 
 	"github.com/forkyard/forkyard/api"
 	"github.com/forkyard/forkyard/client"
+	"github.com/forkyard/forkyard/internal/builder"
 	"github.com/forkyard/forkyard/internal/level"
 	"github.com/forkyard/forkyard/internal/wire"
 )
@@ -37,12 +38,13 @@ const (
 
 // Handler serves api.DockerPath.
 type Handler struct {
-	life   context.Context
-	yard   *client.Client
-	level  func() level.Level
-	tokens []string
-	seals  seals
-	routes *http.ServeMux
+	life    context.Context
+	yard    *client.Client
+	builder *builder.Builder
+	level   func() level.Level
+	tokens  []string
+	seals   seals
+	routes  *http.ServeMux
 	// known has containers by id, for what never changes of them.
 	known *otter.Cache[string, *container]
 	// longExecs has the commands that are too long for their ids, and ends how the latest have ended, by key.
@@ -58,9 +60,9 @@ type Handler struct {
 }
 
 // New returns a Handler that works until ctx ends. The client must not accept interrupted commands. With no keys, everybody is let in.
-func New(ctx context.Context, yard *client.Client, keys []string, clustersLevel func() level.Level) *Handler {
+func New(ctx context.Context, yard *client.Client, images *builder.Builder, keys []string, clustersLevel func() level.Level) *Handler {
 	h := &Handler{
-		life: ctx, yard: yard, level: clustersLevel, seals: newSeals(keys), routes: http.NewServeMux(),
+		life: ctx, yard: yard, builder: images, level: clustersLevel, seals: newSeals(keys), routes: http.NewServeMux(),
 		known:     otter.Must(&otter.Options[string, *container]{MaximumSize: 4096}),
 		sightings: otter.Must(&otter.Options[string, sighting]{MaximumSize: 65536, ExpiryCalculator: otter.ExpiryWriting[string, sighting](time.Minute)}),
 		ends:      otter.Must(&otter.Options[string, end]{MaximumSize: 65536}),
@@ -101,6 +103,7 @@ func New(ctx context.Context, yard *client.Client, keys []string, clustersLevel 
 		{"POST /exec/{id}/resize", h.onExec(resizeExec), "h w"},
 		{"GET /exec/{id}/json", h.onExec(h.inspectExec), ""},
 		{"POST /commit", h.commit, "container repo tag pause"},
+		{"POST /build", h.build, "t q dockerfile buildargs target nocache platform networkmode rm forcerm version"},
 		{"POST /images/create", h.pull, "fromImage tag platform"},
 		{"GET /images/json", h.listImages, "all only_ids filters"},
 		{"GET /images/{name...}", h.inspectImage, ""},
@@ -221,7 +224,7 @@ func done(w http.ResponseWriter, err error) error {
 
 // isOn reads a parameter as Docker does.
 func isOn(r *http.Request, name string) bool {
-	return !slices.Contains([]string{"", "0", "no", "false", "none"}, strings.ToLower(r.URL.Query().Get(name)))
+	return !slices.Contains([]string{"", "0", "no", "false", "none", "null", "{}", "[]"}, strings.ToLower(r.URL.Query().Get(name)))
 }
 
 // poll calls check until it is done, ever less often.

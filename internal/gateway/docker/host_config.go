@@ -32,6 +32,9 @@ type shownOptions struct {
 	CapAdd, CapDrop, SecurityOpt             words             `json:",omitempty"`
 	StorageOpt                               map[string]string `json:",omitempty"`
 	Ulimits                                  []ulimit          `json:",omitempty"`
+	ExtraHosts                               []string          `json:",omitempty"`
+	Tmpfs                                    map[string]string `json:",omitempty"`
+	PortBindings                             portBindings      `json:",omitempty"`
 }
 
 type ulimit struct {
@@ -49,15 +52,14 @@ func (host hostConfig) limits(image *api.Limits) (*api.Limits, error) {
 	}
 	cpus, cpusErr := host.cpus()
 	disk, diskErr := host.diskMB(max(image.GetDiskMb(), api.DefaultDiskMB))
-	files, filesErr := host.openFiles()
 	return &api.Limits{
 		MemoryMb:  cmp.Or(mebibytes(host.Memory), max(image.GetMemoryMb(), api.DefaultMemoryMB)),
 		Processes: cmp.Or(uint32(max(host.PidsLimit, 0)), max(image.GetProcesses(), api.DefaultProcesses)),
 		Cpus:      cmp.Or(cpus, max(image.GetCpus(), api.DefaultCPUs)),
 		CpuWeight: host.cpuWeight(image.GetCpuWeight()),
 		DiskMb:    disk,
-		OpenFiles: cmp.Or(files, defaultOpenFilesOver(image.GetOpenFiles())),
-	}, cmp.Or(cpusErr, diskErr, filesErr)
+		OpenFiles: cmp.Or(host.openFiles(), defaultOpenFilesOver(image.GetOpenFiles())),
+	}, cmp.Or(cpusErr, diskErr)
 }
 
 // defaultOpenFilesOver returns zero, which keeps the image's limit, unless that is below the default.
@@ -153,14 +155,12 @@ func (host hostConfig) diskMB(usual uint64) (uint64, error) {
 	return disk, nil
 }
 
-// openFiles returns the soft limit on descriptors, or zero. Programs may raise it as in any sandbox, whatever the hard one.
-func (host hostConfig) openFiles() (uint32, error) {
-	var files uint32
+// openFiles returns the soft limit on descriptors, or zero.
+func (host hostConfig) openFiles() (files uint32) {
 	for _, limit := range host.Ulimits {
-		if limit.Name != "nofile" || limit.Soft <= 0 {
-			return 0, unsupportedOption("HostConfig.Ulimits", limit.Name+"="+strconv.FormatInt(limit.Soft, 10))
+		if limit.Name == "nofile" {
+			files = uint32(min(max(limit.Soft, 0), 1<<31))
 		}
-		files = uint32(min(limit.Soft, 1<<31))
 	}
-	return files, nil
+	return files
 }

@@ -294,6 +294,9 @@ func (h *Handler) commit(w http.ResponseWriter, r *http.Request) error {
 	if err = cmp.Or(decode(r, &struct{}{}), err); err != nil {
 		return err
 	}
+	if len(c.record.Spec.GetRunOptions().GetTmpfs()) > 0 { // the image would have its files, and lack those that it hid
+		return unsupported("a commit of a container that has a tmpfs")
+	}
 	record, err := c.Get(r.Context())
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -129,7 +130,7 @@ func (h *Handler) inspect(w http.ResponseWriter, r *http.Request, c *container) 
 	config, fault, network := describeSpec(c.record.Spec), s.failure, "none"
 	maps.Copy(config, object{
 		"Image": c.Image, "Labels": c.labels(), "Tty": c.Tty, "OpenStdin": c.OpenStdin, "StdinOnce": c.StdinOnce,
-		"StopSignal": c.StopSignal, "StopTimeout": c.StopTimeout,
+		"Hostname": cmp.Or(c.record.Spec.GetRunOptions().GetHostname(), "sandbox"), "StopSignal": c.StopSignal, "StopTimeout": c.StopTimeout,
 	})
 	if s.fault != nil {
 		fault = statusOf(s.fault).message
@@ -149,7 +150,7 @@ func (h *Handler) inspect(w http.ResponseWriter, r *http.Request, c *container) 
 			"OOMKilled": s.oomKilled, "ExitCode": s.code, "Error": fault, "StartedAt": started, "FinishedAt": finished,
 		},
 		"HostConfig":      host,
-		"NetworkSettings": object{"Ports": object{}, "Networks": object{}},
+		"NetworkSettings": object{"Ports": c.published(s), "Networks": object{}},
 	})
 }
 
@@ -251,6 +252,7 @@ func (h *Handler) list(w http.ResponseWriter, r *http.Request) error {
 			listed = append(listed, object{
 				"Id": c.ID, "Names": []string{"/" + c.name()}, "Image": c.Image, "ImageID": c.ImageID, "Labels": c.labels(),
 				"Command": strings.Join(c.argv(), " "), "Created": c.record.Created.Seconds, "State": s.status, "Status": s.String(),
+				"Ports": c.published(s).listed(),
 			})
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forkyard/forkyard/api"
+	"github.com/forkyard/forkyard/internal/level"
 )
 
 // waivedKey is for the options that a DOCKER_HOST names after /without/. They are left out, and not refused. None is by default, as a
@@ -150,7 +151,7 @@ func (p process) env(inherited map[string]string) (map[string]string, error) {
 
 type createRequest struct {
 	process
-	Image                                 string
+	Image, Hostname                       string
 	Entrypoint                            words
 	Labels                                map[string]string
 	OpenStdin, StdinOnce, NetworkDisabled bool
@@ -162,7 +163,7 @@ type createRequest struct {
 }
 
 // spec returns what the request changes of its image's.
-func (c createRequest) spec(image *api.Spec) (*api.Spec, error) {
+func (c createRequest) spec(image *api.Spec, at level.Level) (*api.Spec, error) {
 	host := c.HostConfig
 	if !slices.Contains([]string{"", "default", "bridge", "none"}, host.NetworkMode) {
 		return nil, unsupportedOption("HostConfig.NetworkMode", host.NetworkMode)
@@ -182,10 +183,11 @@ func (c createRequest) spec(image *api.Spec) (*api.Spec, error) {
 	env, envErr := c.env(image.GetEnv())
 	limits, limitsErr := host.limits(image.GetLimits())
 	restrictions, restrictionsErr := host.restrictions()
+	options, optionsErr := c.runOptions(at)
 	return &api.Spec{
-		Env: env, User: c.User, Workdir: c.WorkingDir, Startup: startup, Limits: limits, Restrictions: restrictions,
+		Env: env, User: c.User, Workdir: c.WorkingDir, Startup: startup, Limits: limits, Restrictions: restrictions, RunOptions: options,
 		Network: &api.Network{Open: host.NetworkMode != "none" && !c.NetworkDisabled},
-	}, cmp.Or(envErr, limitsErr, restrictionsErr)
+	}, cmp.Or(envErr, limitsErr, restrictionsErr, optionsErr)
 }
 
 func checkPlatform(r *http.Request) error {

@@ -100,7 +100,7 @@ func (h *Handler) startAfter(ctx context.Context, c *container, last *api.LogEnt
 	}
 	_, err := c.Exec(ctx, &api.ExecRequest{
 		Target: &api.Target{Key: c.keyOf(c.runAfter(last))}, Argv: c.argv(), Tag: labelMark, Background: true, MaxOutput: anyOutput,
-		KeepStdin: c.OpenStdin, Pty: terminal(c.Tty, c.ConsoleSize), RemoveIpc: last != nil,
+		KeepStdin: c.OpenStdin, Pty: terminal(c.Tty, c.ConsoleSize), RemoveIpc: last != nil, EmptyTmpfs: last != nil,
 	}, client.Output{})
 	if err != nil && c.AutoRemove {
 		_ = c.Destroy(h.life)

@@ -49,6 +49,7 @@ type Sandbox interface {
 	// These are called from Inside.
 
 	LookUpUser(container int, name string) (files.User, error)
+	EmptyTmpfs() error
 	EndWithInit()
 	// LeaveKey has the hash of a key outlive a crash, if the sandbox's files do.
 	LeaveKey(hash uint64) error

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -54,7 +55,7 @@ func (cs *Containers) placeOf(target *api.Target) (place, error) {
 
 func (cs *Containers) placeAt(index int) place {
 	t := cs.table
-	in := place{index: uint32(index), hostname: jail.Hostname}
+	in := place{index: uint32(index), hostname: cmp.Or(t.Spec.GetRunOptions().GetHostname(), jail.Hostname)}
 	in.env, in.user, in.workdir = t.Spec.Defaults(index)
 	if containers := t.Spec.GetContainers(); len(containers) > 0 {
 		in.name, in.hostname = containers[index].Name, containers[index].Host()

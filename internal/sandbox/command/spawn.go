@@ -55,6 +55,11 @@ func (t *Table) spawn(r *Run, id string, req *api.ExecRequest) (err error) {
 			return err
 		}
 	}
+	if req.EmptyTmpfs {
+		if err := t.Sandbox.EmptyTmpfs(); err != nil {
+			return err
+		}
+	}
 	tag := req.Tag
 	if req.Shell != "" {
 		shell := in.shellTag(req.Shell, program.UID)
@@ -161,6 +166,8 @@ func (t *Table) spawnError(r *Run, name, dir string, err error) error {
 		return api.Errorf(api.Unavailable, "cannot run %s, as its host could not read a file: %v", name, failed.Errno)
 	case failed.What == jail.StepMakeFile && failed.Errno != unix.ENOMEM:
 		return api.Errorf(api.Invalid, "cannot run %s, as its state has no place in %s: %v", name, devices.MemoryDir, failed.Errno)
+	case failed.What == jail.StepLimit:
+		return api.Errorf(api.Invalid, "cannot run %s, as a ulimit is higher than its host allows", name)
 	case failed.What == jail.StepChdir:
 		return api.Errorf(api.Invalid, "cannot work in %s: %v", dir, failed.Errno)
 	case failed.What == jail.StepExec && failed.Errno != unix.ENOMEM, failed.Errno == unix.E2BIG:
@@ -191,6 +198,9 @@ func (t *Table) programFor(in place, req *api.ExecRequest) (jail.Command, error)
 		Argv: req.Argv, Dir: files.Absolute(in.workdir, req.Workdir), TTY: req.Pty != nil,
 		UID: u.UID, GID: u.GID, Groups: u.Groups, OpenFiles: uint64(t.Limits.OpenFiles),
 		DroppedCapabilities: t.Spec.GetRestrictions().GetDroppedCapabilities(), NoNewPrivileges: t.Spec.GetRestrictions().GetNoNewPrivileges(),
+	}
+	for _, limit := range t.Spec.GetRunOptions().GetUlimits() {
+		program.Limits = append(program.Limits, jail.Limit{Resource: int(limit.Resource), Soft: limit.Soft, Hard: limit.Hard})
 	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		program.Env = append(program.Env, name+"="+env[name])

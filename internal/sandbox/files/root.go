@@ -33,6 +33,8 @@ type Root struct {
 	ids tracee.IDMap
 	// hasVolumes is set for a container's root, beneath which those are mounted.
 	hasVolumes bool
+	// Remounted are directories that are mount points only in the jail.
+	Remounted []string
 }
 
 var unchangedIDs = tracee.ParseIDMap(fmt.Sprint(0, 0, jail.AllIDs))
@@ -148,6 +150,12 @@ func (root Root) isMountPoint(dir int, base string) bool {
 	if root.hasVolumes && isVolume(dir, base) {
 		return true
 	}
+	for _, name := range root.Remounted {
+		var is unix.Stat_t
+		if want, _, err := root.look(name); err == nil && unix.Fstatat(dir, base, &is, unix.AT_SYMLINK_NOFOLLOW) == nil && is.Ino == want.Ino {
+			return true
+		}
+	}
 	parent, ok := ".", base == "dev" || base == "proc" || base == "sys"
 	if devices.IsMountPoint(base) {
 		parent, ok = "dev", true
@@ -241,10 +249,17 @@ func removeAll(parent int, name string, depth int) error {
 	}
 	dir := os.NewFile(uintptr(fd), name)
 	defer dir.Close()
-	for {
+	if err := removeChildren(dir, depth); err != nil {
+		return err
+	}
+	return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+}
+
+func removeChildren(dir *os.File, depth int) error {
+	for fd := int(dir.Fd()); ; {
 		children, err := dir.Readdirnames(64) // a directory may have millions
 		if errors.Is(err, io.EOF) {
-			return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+			return nil
 		} else if err != nil {
 			return err
 		}
@@ -259,6 +274,36 @@ func removeAll(parent int, name string, depth int) error {
 // MakeWorkdir makes the directory in which commands start.
 func (root Root) MakeWorkdir(workdir string) error {
 	return fileError(workdir, root.makeDirs(workdir, rootUser, 0o755))
+}
+
+// FindDirectory returns the path, with no link in it, of a directory on the disk other than its root.
+func (root Root) FindDirectory(name string) (string, error) {
+	found, err := root.resolve(name, 0, new(steps))
+	if err == nil && (found == "/" || isOffDisk(found) || strings.HasPrefix(found, "/dev/")) {
+		return "", errOffDisk(name)
+	}
+	if err == nil {
+		err = root.Within(found, func(Root) error { return nil })
+	}
+	return found, fileError(name, err)
+}
+
+// MakeEmpty makes a directory, or removes all that is in it, and gives it that owner and mode.
+func (root Root) MakeEmpty(name string, owner User, mode uint32) error {
+	if err := root.makeDirs(name, rootUser, 0o755); err != nil {
+		return fileError(name, err)
+	}
+	found, err := root.FindDirectory(name)
+	if err != nil {
+		return err
+	}
+	fd, err := root.openExact(found, unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return fileError(name, err)
+	}
+	dir := os.NewFile(uintptr(fd), found)
+	defer dir.Close()
+	return fileError(name, errors.Join(removeChildren(dir, 0), root.own(fd, owner, mode)))
 }
 
 // Furnished are the files that Furnish writes.

@@ -54,6 +54,9 @@ func (c Clocks) Sub(d Clocks) Clocks {
 type Options struct {
 	// ID becomes its NIS domain name, which costs a start no mount and no file. A process that was forked reads its new id there.
 	ID string
+	// Hostname replaces the usual one, and Remounts are made last. A jail that holds containers has neither.
+	Hostname string
+	Remounts []Remount
 	// Root is a detached mount whose ids are the jail's own, from zero.
 	// Start idmaps and attaches it; the caller closes the descriptor.
 	Root int
@@ -167,6 +170,9 @@ func (j *Jail) moveIn(ctx context.Context, opts Options) error {
 	j.shown = shown
 	t := j.factory.newTable()
 	t.privileged("set the id", unix.SYS_SETDOMAINNAME, opts.ID, len(opts.ID))
+	if opts.Hostname != "" {
+		t.privileged("set the host name", unix.SYS_SETHOSTNAME, opts.Hostname, len(opts.Hostname))
+	}
 	t.showMachine(shown)
 	disk := t.pass(opts.Root)
 	closeLive, err := t.cover(opts.Live)
@@ -181,6 +187,7 @@ func (j *Jail) moveIn(ctx context.Context, opts Options) error {
 		return err
 	}
 	t.enterDisk(disk)
+	t.remount(opts.Remounts)
 	_, err = j.run(ctx, t, nil)
 	return err
 }

@@ -250,3 +250,24 @@ func (t *table) enterDisk(disk int) {
 	t.mount(".", "/", "", unix.MS_MOVE, "")
 	t.call("chroot", unix.SYS_CHROOT, ".")
 }
+
+// A Remount makes a directory of the disk a mount point with flags of its own. Its files keep their paths, so a capture need not know of it.
+type Remount struct {
+	// Target has no link in it, and is not in /dev, /proc or /sys.
+	Target                   string
+	NoExec, NoSUID, ReadOnly bool
+}
+
+// remount follows enterDisk, and comes before any program has run.
+func (t *table) remount(all []Remount) {
+	for _, m := range all {
+		flags := unix.MS_BIND | unix.MS_REMOUNT | unix.MS_NODEV
+		for flag, isSet := range map[int]bool{unix.MS_NOEXEC: m.NoExec, unix.MS_NOSUID: m.NoSUID, unix.MS_RDONLY: m.ReadOnly} {
+			if isSet {
+				flags |= flag
+			}
+		}
+		t.mount(m.Target, m.Target, "", unix.MS_BIND, "")
+		t.mount("", m.Target, "", flags, "")
+	}
+}

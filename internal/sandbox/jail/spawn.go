@@ -29,6 +29,8 @@ type Command struct {
 	UID, GID  uint32
 	Groups    []uint32
 	OpenFiles uint64
+	// Limits come after OpenFiles.
+	Limits []Limit
 	// DroppedCapabilities has the bit of each that the program can never have.
 	DroppedCapabilities uint64
 	NoNewPrivileges     bool
@@ -37,6 +39,12 @@ type Command struct {
 	OnStart func(pid int)
 	// OnStuck, if set, is called before OnStart if the command is killed as a program keeps it from starting.
 	OnStuck func()
+}
+
+// A Limit is as setrlimit(2) takes it.
+type Limit struct {
+	Resource   int
+	Soft, Hard uint64
 }
 
 // raisableOpenFiles is how far a program may raise its own limit on descriptors, as servers do. A restore must set
@@ -49,6 +57,7 @@ const NullInput = -1
 // The steps of Spawn that a caller's mistake can fail, as CallError.What has them.
 const (
 	StepFork  = "fork"
+	StepLimit = "set a limit"
 	StepChdir = "chdir"
 	StepExec  = "exec"
 )
@@ -76,6 +85,9 @@ func (j *Jail) Spawn(ctx context.Context, c Command) (int, error) {
 	}
 	files := min(cmp.Or(c.OpenFiles, 4096), MaxOpenFiles())
 	t.setLimit(unix.RLIMIT_NOFILE, files, max(files, min(raisableOpenFiles, MaxOpenFiles())))
+	for _, limit := range c.Limits {
+		t.call(StepLimit, unix.SYS_SETRLIMIT, limit.Resource, t.words(limit.Soft, limit.Hard))
+	}
 	t.call("umask", unix.SYS_UMASK, 0o022)
 	for _, capability := range capabilities { // while it still has SETPCAP
 		if c.DroppedCapabilities>>capability&1 != 0 {
