@@ -134,6 +134,7 @@ An *independent* check or review is one by a model that had not written what it 
 
 **Adoption**
 - [Docker's Engine API](docker-api.md)
+- [Docker's published ports, builds and further options](docker-ports.md)
 - [Grafts](grafts.md)
 - [The image and the chart](kubernetes.md)
 - [Services that outlive a pause](services.md)

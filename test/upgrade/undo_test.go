@@ -20,13 +20,19 @@ func useEverything(t *testing.T, c *clustertest.Cluster, box *client.Sandbox) {
 	ctx := t.Context()
 	useDocker(t, c)
 	useContainers(t, c)
+	named, err := c.Create(ctx, "base", client.Options{Spec: &api.Spec{RunOptions: &api.RunOptions{Hostname: "named"}}, Queue: patience})
+	if err == nil {
+		check(t, named.Pause(ctx))
+	} else if !strings.Contains(err.Error(), "raise-level") {
+		t.Fatal(err)
+	}
 	sh(t, box, "head -c 8M /dev/urandom >/large; echo out; echo err >&2")
 	sh(t, box, `rm -f /filled*; python3 -c '
 import os, signal
 os.fork(); own = os.urandom(8 << 20); open(f"/filled{os.getpid()}", "w"); signal.pause()' >/dev/null 2>&1 &
 until [ $(ls / | grep -c ^filled) = 2 ]; do sleep 0.01; done`)
 	bound := new(patience.Microseconds())
-	_, err := box.Exec(ctx, &api.ExecRequest{Target: &api.Target{Key: client.NewKey()}, Script: "sleep 0.1", MaxLostUs: bound}, client.Output{})
+	_, err = box.Exec(ctx, &api.ExecRequest{Target: &api.Target{Key: client.NewKey()}, Script: "sleep 0.1", MaxLostUs: bound}, client.Output{})
 	check(t, err)
 	reading, err := box.Exec(ctx, &api.ExecRequest{Script: "read", Background: true, KeepStdin: true, MaxLostUs: bound}, client.Output{})
 	check(t, err)

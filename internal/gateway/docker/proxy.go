@@ -100,7 +100,8 @@ func chooseAddresses(r *http.Request) error {
 		for _, list := range bindings {
 			for i := range list {
 				b := &list[i]
-				if b.HostIp = cmp.Or(b.HostIp, "127.0.0.1"); b.HostPort != "" && b.HostPort != "0" {
+				b.HostIp = cmp.Or(b.HostIp, "127.0.0.1")
+				if b.HostPort != "" && b.HostPort != "0" {
 					continue
 				}
 				free, err := net.Listen("tcp", net.JoinHostPort(b.HostIp, "0"))
@@ -138,7 +139,10 @@ func (p *Proxy) ask(ctx context.Context, method, path string, answer any) (statu
 func (p *Proxy) publish(ctx context.Context, containers, name string) (watch func(), err error) {
 	var c struct {
 		ID, Message string
-		HostConfig  struct{ PortBindings portBindings }
+		HostConfig  struct {
+			PortBindings portBindings
+			AutoRemove   bool
+		}
 	}
 	switch status, err := p.ask(ctx, http.MethodGet, containers+name+"/json", &c); {
 	case err != nil:
@@ -155,6 +159,9 @@ func (p *Proxy) publish(ctx context.Context, containers, name string) (watch fun
 		}
 	}
 	if err != nil {
+		if c.HostConfig.AutoRemove { // the CLI waits for that
+			_, _ = p.ask(ctx, http.MethodDelete, containers+c.ID, new(any)) // or else a gateway's sweep does it
+		}
 		return nil, statusError{http.StatusInternalServerError, fmt.Sprintf("cannot publish a port, which may be already allocated: %v", err)}
 	}
 	return func() {
@@ -237,7 +244,8 @@ func (p *Proxy) serveStream(w http.ResponseWriter, r *http.Request) error {
 	}
 	out := r.Clone(p.life)
 	out.Body, out.ContentLength, out.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
-	if p.direct(out); len(body) == 0 {
+	p.direct(out)
+	if len(body) == 0 {
 		out.Body = nil
 	}
 	res, err := p.transport.RoundTrip(out)

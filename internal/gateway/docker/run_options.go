@@ -52,7 +52,8 @@ func (host hostConfig) ulimits(at level.Level) (limits []*api.RunOptions_Ulimit,
 		limit := &api.RunOptions_Ulimit{Soft: uint64(given.Soft), Hard: uint64(given.Hard)}
 		switch resource, known := resources[given.Name]; {
 		case given.Name == "nofile" && given.Soft > 0: // the soft limit is among the sandbox's own
-			if limit.Resource = unix.RLIMIT_NOFILE; at >= level.Four && limit.Hard < usualOpenFiles {
+			limit.Resource = unix.RLIMIT_NOFILE
+			if at >= level.Four && limit.Hard < usualOpenFiles {
 				limits = append(limits, limit)
 			}
 		case given.Name == "core" && given.Soft == 0: // no sandbox dumps core

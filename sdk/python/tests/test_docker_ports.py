@@ -114,7 +114,7 @@ def test_names_limits_and_a_tmpfs_outlast_a_park_a_pause_a_fork_and_a_rollback(e
 
 def test_an_image_keeps_no_names_of_its_container(engine):
     made = engine.containers.run("base", "sleep 1h", hostname="box", extra_hosts={"db": "10.1.2.3"}, detach=True)
-    script = "hostname; cat /etc/hostname; grep -c db /etc/hosts; true"
+    script = "hostname; cat /etc/hostname; grep -cw db /etc/hosts; true"
     assert cli("run", "--rm", made.commit().id, "sh", "-c", script).split() == ["sandbox", "sandbox", "0"]
 
 
