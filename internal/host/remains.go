@@ -131,39 +131,70 @@ func (h *Host) succeed(ctx context.Context, bequests []bequest) (worthSaving []b
 	if last == "" {
 		return nil, retirePredecessor(ctx, h.ledger, h.term.predecessor)
 	}
-	ids := make([]string, len(bequests))
-	for i, b := range bequests {
-		ids[i] = b.ID
+	// In its name and before it retires, so that nobody hears of a loss and not of its salvage.
+	notes := salvageNotes{ledger: h.ledger, last: last, heir: h.self.ID}
+	refused, err := notes.write(ctx, &ledger.Incarnation{ID: last}, bequests)
+	if err == nil {
+		err = h.ledger.Retire(ctx, last)
 	}
-	records, err := h.ledger.GetSandboxes(ctx, ids)
+	if err == nil {
+		_, err = notes.write(ctx, h.self, refused)
+	}
 	if err != nil {
 		return nil, err
 	}
-	// In its name and before it retires, so that nobody hears of a loss and not of its salvage.
-	var commits, again []ledger.Commit
-	for i, record := range records {
-		switch ours := bequests[i].isOf(record); {
-		case ours && record.Failed.GetSalvage().GetBy() != "": // an earlier daemon has not finished
-		case ours && record.Failed == nil && record.Incarnation == last:
-			record.Failed = &api.Failure{Kind: api.SandboxLost, Message: "its host has started afresh"}
-		default:
-			go bequests[i].release()
-			continue
+	for _, b := range notes.unwanted {
+		go b.release()
+	}
+	return notes.written, nil
+}
+
+// salvageNotes say in lost sandboxes' records that their files are being salvaged.
+type salvageNotes struct {
+	ledger     *ledger.Ledger
+	last, heir ledger.IncarnationID
+	// written has the files whose notes may have been, and unwanted those whose sandboxes have moved on.
+	written, unwanted []bequest
+}
+
+// write returns those that were refused because the writer is dead. Even a resume that fails changes a record, so it tries again after a conflict.
+func (n *salvageNotes) write(ctx context.Context, by *ledger.Incarnation, pending []bequest) (refused []bequest, err error) {
+	for len(pending) > 0 {
+		ids := make([]string, len(pending))
+		for i, b := range pending {
+			ids[i] = b.ID
 		}
-		record.NoteSalvage(&api.Salvage{By: string(h.self.ID)}, snapshot.Root{})
-		commits = append(commits, ledger.Commit{By: &ledger.Incarnation{ID: last}, Put: []ledger.Record{record}})
-		worthSaving = append(worthSaving, bequests[i])
-	}
-	for i, err := range h.ledger.CommitEach(ctx, commits) {
-		if errors.Is(err, ledger.ErrDead) {
-			again = append(again, ledger.Commit{By: h.self, Put: commits[i].Put})
+		records, err := n.ledger.GetSandboxes(ctx, ids)
+		if err != nil {
+			return nil, err
+		}
+		var commits []ledger.Commit
+		var tried []bequest
+		for i, record := range records {
+			switch ours := pending[i].isOf(record); {
+			case ours && record.Failed.GetSalvage().GetBy() != "": // an earlier daemon has not finished
+			case ours && record.Failed == nil && record.Incarnation == n.last:
+				record.Failed = &api.Failure{Kind: api.SandboxLost, Message: "its host has started afresh"}
+			default:
+				n.unwanted = append(n.unwanted, pending[i])
+				continue
+			}
+			record.NoteSalvage(&api.Salvage{By: string(n.heir)}, snapshot.Root{})
+			commits, tried = append(commits, ledger.Commit{By: by, Put: []ledger.Record{record}}), append(tried, pending[i])
+		}
+		pending = nil
+		for i, err := range n.ledger.CommitEach(ctx, commits) {
+			switch {
+			case errors.Is(err, ledger.ErrDead):
+				refused = append(refused, tried[i])
+			case errors.Is(err, ledger.ErrConflict):
+				pending = append(pending, tried[i])
+			default:
+				n.written = append(n.written, tried[i]) // salvage passes over those that have failed
+			}
 		}
 	}
-	if err := h.ledger.Retire(ctx, last); err != nil {
-		return nil, err
-	}
-	h.ledger.CommitEach(ctx, again) // salvage passes over those that have failed
-	return worthSaving, nil
+	return refused, nil
 }
 
 // retirePredecessor spares the callers of a host that was killed, or whose machine has restarted, the rest of its lease.

@@ -22,4 +22,7 @@ An emulated guest showed that once, in `TestALargeFileIsCloned`. For a while tha
 The restarted daemon now makes such a resume wait for its notes, and reads the record again. Another host cannot know whether the daemon will come back, and says that nothing has been salvaged so far.
 It also says that in the few milliseconds between the daemon's registration and its notes.
 
+**Asking too early lost the files.** The test of that failed three times in four on a busy machine. A resume that fails spends its key in the record, so the daemon's note met a conflict, and the daemon passed over the sandbox without a word.
+Any update of the record at that moment did the same. The daemon now reads the record again after a conflict.
+
 **Tests.** `TestASalvageOutlastsACrashAndAShutdown` and `TestASalvageFollowsAFence`.
