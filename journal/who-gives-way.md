@@ -75,3 +75,24 @@ Of 240 forks with `queue=5`, 37 started and the rest were refused, against 31. T
 - That admission by cores had doubled group wait since 0.2.0. [A profile of both builds](runs/cost-of-c8c979a7.md) found the same CPU in each, and the slow runs were the loop of evictions, which both builds have. The queue and the wait of forks were its symptoms.
 - Two runs with weights were three and five times slower, which looked like priority inversion. Their cores were partly idle, and the same settings were quick once the cluster was on tmpfs, so we put it down to other work on the machine's disk.
 - Our first comparison of weights showed nothing, since sandboxes that are graded without a pause soon count as long jobs, and were in the idle class in every variant.
+
+## A longer head start
+With 300 core-seconds stolen, the mean rollout waited 6 s and the last 13 to 14.5. The head start was at most 6 s, so all who had passed that were served as they came, and those with most calls lost most.
+
+A fluid model of the rollouts tried other rules. It has the profile's turns, thinking and mix of calls, a fixed number of cores for programs, and no memory or disk. With 17 and 15 cores it is close to the full-size runs that lost 72 and 358 core-seconds.
+The figures are the worst rollout's wait in seconds, and the share of grades that lost over a second. Each is the mean of three seeds.
+
+| Cores for programs | 19 | 17 | 15 | 13 |
+|---|---|---|---|---|
+| The mean rollout, under any rule | 2.0 | 2.8 | 5.8 | 11.4 |
+| A head start of 6 s | 5.4; 0% | 7.0; 12% | 14.2; 31% | 29.6; 49% |
+| The same, with no giving way | 5.3; 0% | 7.8; 18% | 15.8; 37% | 25.6; 52% |
+| **Waits count for 18 s more** | 5.4; 0% | 7.0; 12% | 11.8; 29% | 18.8; 43% |
+| The same, with half the slots | 5.4; 0% | 6.7; 9% | 10.3; 21% | 17.7; 33% |
+| The same, with as many slots as those cores, and no giving way | | 7.2; 0% | 11.0; 2% | 19.0; 8% |
+
+A plain limit of 24 s did as well as counting waits apart (11.0 and 18.1 s against 11.0 and 18.0, with twice the favoured cores), so it replaced the special rule for waits for offloads. A fork's own wait now counts too.
+**No real overload has confirmed the gain.** The cost is that on a host that stays overloaded, a new sandbox's first slow command can wait for 24 s behind older ones, in place of 6.
+
+The first row is what stands in the way. Work arrives on the clock, so near the limit each two cores that go double the mean wait, and no order of service changes that. A machine that is 12% slower cannot cost only 12%.
+The last row suggests that queueing in front of the cores would keep grades within `max_lost`. [Real runs](tails-of-a-full-host.md#weights-and-slots) of it were stopped before most grades.

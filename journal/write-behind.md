@@ -9,7 +9,7 @@ There every allocation reclaims, and the kernel walks the shrinkers of hundreds 
 |---|---|
 | The backlog (`pager/backlog.go`) | An offload that gets no turn at the disk within 15 ms leaves its [compressed bundles](compressed-offloads.md) in a tmpfs file, and up to eight writers drain that. A call that comes meanwhile reads them from there. A write that fails stays in memory. |
 | Slots that dwindle (`policy/limit.go`) | While over a 64th of the host's memory is on its way out, the host has all its slots for commands at 88% of its memory, and none at 95%. A command that has not begun has no timer to lose. |
-| A longer head start | Waits for offloads count for up to 18 s in the order of the queue, beyond the usual 6. |
+| A longer head start | Waits for offloads counted for up to 18 s in the order of the queue, beyond the usual 6. [All waits now do](who-gives-way.md#a-longer-head-start). |
 | Turns that follow the disk (`pagecache/turns.go`) | Large reads and writes had 4 and 3 turns. They get up to 16, for as long as each takes under 15 ms. |
 | A resume that waits for the disk (`cache/mirror.go`) | [Fetching ahead](warm-resume.md) runs at most 256 MiB in front of the disk. |
 

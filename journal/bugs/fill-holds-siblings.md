@@ -42,7 +42,7 @@ That was not enough. On three cores, beside 32 spinning sandboxes and at a load 
 |---|---|---|
 | Large and mostly empty files filled so | 11, 1, 10, 14, 11 | 42 |
 | Any file with a MiB of holes, so that each seeks once | 5, 2 | 4 |
-| A queue that only lacks cores is no fault | not yet run | |
+| A queue that only lacks cores is no fault | 0 in each of 20 groups, at a load of 68 to 194; the slowest rollouts took 16 to 37 s | not read |
 
 Even one seek makes a queue. Its thread sleeps with the lock, and needs a core to release it, which there took about 70 ms. So the last of 16 siblings waits for over a second, with nothing wrong but the load.
 FUSE sleeps for every request, and answering `ENOSYS` would hide holes from all programs. Raising the thread's priority would not pass its cgroup's weight, and a program could see it.
