@@ -44,6 +44,18 @@ One host of 846 sandboxes, and one run each on a busy machine, so trust the coun
 | 16a5dea9; 12, with 160 s stolen | 226; 126 | 131 | 201; 133 | 2.6 |
 | The first budget, and waiting for all packs; 1 | 81; 61, and 82; 61 | 119 and 100 | 97; 72, and 162; 92 | 0.56 and 0.65 |
 
+## On real disks
+[Eight hosts on Ceph](runs/eight-hosts.md) showed two faults in the rule for new names.
+
+**A busy store was given more to do.** The pause of 200 hosts wrote 283 KiB a sandbox, and a calm one of eight hosts 164. We infer that the rest was packs written again, since one slow node gives the same ratio.
+The store's cores were saturated from the first seconds. Its disks' queues then differ by seconds, so writes overtake each other all the time, and each such write earned more new names.
+
+But a late pack costs nothing while the cores have other groups to capture. So a small group's pack now keeps its name for 8 s, as long as other groups wait for a turn and there is room for them to wait for the store too.
+With three storage nodes for eight hosts, which is the fleet's ratio, a pause then wrote 169 KiB a sandbox. That store was 45% busy, and we have no run of it without the change.
+
+**The last write was never overtaken.** With the budget spent and no later write to earn more, one pack waited 25 s for the slow disk after all else was saved.
+Now, when no write has begun or been stored for 2 s, one gets a new name for free. That wait doubles until something is stored, so a silent store gets four more writes in a minute.
+
 ## What stands in the way
 - **The bars are not shown.** The final code was not run on the slice beside a calm run.
 - A snapshot's packs that lie on the slow node have no other source once the caches are empty. In one run that node had 70 s of reads to serve, and each dependent read waits for its whole queue.

@@ -27,4 +27,4 @@ Now a pack that is fetched ahead counts only once a reader has looked for a chun
 **A wrong guess.** 1,800 of these came during grading, when hosts hardly read the store, and we looked for a cause there. All that we looked at said that a background job may have been harmed.
 They were marks from the resume, which a sandbox keeps until a command that began after the fault has reported it.
 
-**What remains.** A hypervisor that takes the core away for over a second is a real standstill, and is still reported.
+**What remains.** A hypervisor or another program that takes the core away for over a second causes a real standstill, which is still reported. On our test machines [their own agent did that](runs/eight-hosts.md#what-they-showed).

@@ -152,14 +152,9 @@ type Host struct {
 	savedCopies savedCopies
 }
 
-// leastThreads may run the daemon's Go code at once, however few its cores are.
-const leastThreads = 3
-
 // Run is the daemon's life. When ctx ends it pauses every sandbox to storage.
 // Any other return means that the sandboxes must be killed.
 func Run(ctx context.Context, config Config, given *warden.Daemon) error {
-	// The thread that runs Go code can lose a busy core for hundreds of milliseconds, and with only one all else waits (journal/standstills.md).
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastThreads))
 	kept := Given{Cores: runtime.NumCPU(), Listener: given.Listener, Fence: given.Fence, Lineage: given.Lineage, Keeper: given.Keeper, Whole: given, Ceiling: given.Ceiling}
 	return run(ctx, config, kept, func(h *Host) error { return h.open(given) })
 }

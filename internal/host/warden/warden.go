@@ -304,8 +304,9 @@ func spawn(name string, args []string, groups *groups, heap uint64, ended chan<-
 	cmd.Args[0] = os.Args[0]
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, files
 	cmd.Env = []string{fmt.Sprint("GOMEMLIMIT=", heap)}
-	if runtime.GOMAXPROCS(0) == 1 { // or else all goroutines wait for the monitor thread whenever one blocks in the kernel
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+	// With one, all goroutines wait whenever their thread blocks in the kernel, or loses a busy core (journal/standstills.md).
+	if runtime.GOMAXPROCS(0) < 3 {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=3")
 	}
 	cmd.Env = append(cmd.Env, os.Environ()...) // an operator's win
 	cmd.Env = append(cmd.Env, ceilingVariable+"="+groups.sandboxes.Name(), wholeVariable+"="+groups.whole.Name())
