@@ -22,5 +22,5 @@ For lazyfs, compare only the last two figures of the first row with the rows tha
 *Our wrong guess* was that a second processor would be the gain. It is the slack, and the second processor only keeps goroutines from waiting for the slower monitor.
 
 ## The choice
-The warden of a one-core host starts the daemon and lazyfs with 250 µs of slack and two processors. The slack is for the whole process: the monitor thread has no name, and the threads that it starts would inherit its slack anyway.
+The warden of a one-core host starts the daemon and lazyfs with 250 µs of slack and three processors, which also [shorten its standstills](standstills.md). The slack is for the whole process: the monitor thread has no name, and the threads that it starts would inherit its slack anyway.
 A tracer sleeps for microseconds, so it sets the usual slack for its own thread, and the zygote sets it for sandboxes.
