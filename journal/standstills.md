@@ -11,12 +11,13 @@ A goroutine that is preempted goes to the global queue, which Go looks at once i
 
 | Change | What it gains |
 |---|---|
-| More threads for Go code, however few the cores | On two machines, the four hosts with three threads had 2, 2, 4 and 8 gaps of over 0.4 s. Their four neighbours with one had 6, 11, 23 and 24. |
-| **Timers keep watch while a beat is overdue** (`stall/standstill.go`). The goroutine of a timer that has just fired runs next, so it shows that the process runs. | A late beat is charged as a wait for cores. It stops deadlines and counts towards `max_lost`, but is no fault. |
+| **Three threads for Go code, however few the cores** | On two machines, the four hosts with three threads had 2, 2, 4 and 8 gaps of over 0.4 s. Their four neighbours with one had 6, 11, 23 and 24. |
+| Timers keep watch while a beat is overdue (e2837994). The goroutine of a timer that has just fired runs next, so it shows that the process runs. A beat up to 5 s late is then charged as a wait for cores, and is no fault. | Taken out. What it gained by itself was not measured. |
 | A thread outside Go's scheduler | Not built. It would also beat while all Go code is stuck, and programs that wait for the daemon would lose that time unreported. |
 | A longer threshold | Not built. It would hide short stops that add up. |
 
-A daemon that runs but has not beaten for 5 s still stands still. lazyfs already had that rule.
+**Why the timers went.** Page faults and each `exec` wait for the daemon's goroutines, which are as late as the beat. So `timeout 2 program` could exit with 124 and be scored, where it used to be `Interrupted`.
+A wrong reward is worse than a needless interruption, so the lateness itself has to go.
 
 ## Slow packs that nobody was reading
 The store counts as silent when one read has waited twice as long as those that are being answered. A saturated Ceph always has such a read, since its disks' queues differ.

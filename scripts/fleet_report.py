@@ -84,9 +84,16 @@ def seconds_of(host: Host, phase: Phase, end: float) -> dict[str, float]:
     start, machine, until = phase.began, host.machine, min(end, phase.finish(host.name))
     busy, idle = (host.core_seconds(fields, start, until) for fields in (BUSY_FIELDS, ("idle", "iowait")))
 
+    def own_seconds(of: Host) -> float:
+        return sum(of.cpu_seconds(part, start, until) for part in ("sandboxes", "services"))
+
+    # The machine's other programs and its kernel may have run on any core, also on one that no host has.
+    span = max(until - start, 0.001)
+    rest = machine.busy(start, start + span) * machine.cores * span - sum(map(own_seconds, machine.hosts()))
+
     def share_of(programs: str) -> float:
         ticks = machine.grown(machine.names(rf"other\.{programs}\.\d+\.ticks"), start, until)
-        return ticks / TICKS_A_SECOND * len(host.cores) / machine.cores
+        return max(0, busy - own_seconds(host)) * min(1, ticks / TICKS_A_SECOND / max(rest, 1e-9))
 
     disks_busy = machine.grown(machine.names(r"disk\..*\.busy_ms"), start, until) / 1000
     spent = {

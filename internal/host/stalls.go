@@ -11,7 +11,6 @@ import (
 // and to a daemon or a machine that stands still (rule 9). It also ends their connections at the fence.
 func (h *Host) reportStalls() {
 	stalls := h.runtime.Stalls()
-	defer stalls.KeepVigil()()
 	var reopened func() // nil while the fence is open
 	for lastOpen := time.Now(); tick.Sleep(h.life, 0); {
 		stalls.Beat()

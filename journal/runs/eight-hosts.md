@@ -28,7 +28,7 @@ The last column's machines were much slower than the others, so compare the wait
 1. **One slow node costs the hosts 3 to 4% of a pause in waiting, and next to nothing in a resume.** It makes them write 1.8 times the bytes. In the last column one host waited 25 s for its last pack, which has been [fixed since](../slow-storage-node.md#on-real-disks).
 2. **A host with its own kernel is short of memory, and not of cores.** A machine of 4 GiB leaves it 3.3 GiB, so it parked about 230 of 820 sandboxes, and refused the last batches of its resume. Its calls cost about what they did on a shared kernel.
    In a profile of the pause the daemon had 64% of the core and the kernel's threads 11%. No part of the daemon had over 11%. TLS was not among the first 130 functions that we listed, but those were only our own.
-3. **The daemon had not stood still; it was late** ([the trace](../standstills.md)). After that was cured, 198 commands still lost over a second to a standstill. In each case something else had taken over half of the host's core in one of the last nine seconds.
+3. **The daemon had not stood still; it was late** ([the trace](../standstills.md)). With three threads, and with the timers that were later taken out, 198 commands still lost over a second to a standstill. In each case something else had taken over half of the host's core in one of the last nine seconds.
    Mostly that was the virtual machine's own agent, which runs at nice -10, and uses most of a core once the machine has thousands of processes. A pinned host cannot move away from it.
    One daemon got 5% of its core for 11 s, missed its renewals, and was marked dead by the janitor. It lost nothing, thanks to the long lease. **This probably also explains the hosts that stopped in earlier runs,** when the lease was 5 s.
    The larger plans now leave each machine a core that no host is pinned to.

@@ -160,10 +160,8 @@ type Tracker struct {
 	scope
 
 	mu sync.Mutex
-	// lastBeat is zero before the first Beat. lastRan is when this process was last known to run.
-	lastBeat, lastRan time.Time
-	// vigil has the timers that tell a late Beat from a process that stands still.
-	vigil       []*time.Timer
+	// lastBeat is when this process was last known to run. It is zero before the first Beat.
+	lastBeat    time.Time
 	standstills int
 	// silentFrom and silentUntil are of the last of those.
 	silentFrom, silentUntil time.Time
@@ -174,6 +172,33 @@ func NewTracker() *Tracker {
 	t := &Tracker{}
 	t.scope = scope{tracker: t, accounts: map[*Account]struct{}{}}
 	return t
+}
+
+// Beat says that this process is running. From the first call on, a silence
+// longer than LeastSilence counts as a stall of the host.
+func (t *Tracker) Beat() {
+	now := t.lock()
+	defer t.mu.Unlock()
+	t.lastBeat = now
+}
+
+// lock takes mu, and returns the time. When a stopped process runs again, its
+// overdue timers fire in any order. So whoever comes first charges for the silence.
+func (t *Tracker) lock() time.Time {
+	t.mu.Lock()
+	now := time.Now()
+	if !t.lastBeat.IsZero() && now.Sub(t.lastBeat) > LeastSilence {
+		silence := &hold{Silence, "its host stood still"}
+		t.standstills++
+		t.silentFrom, t.silentUntil = t.lastBeat, now
+		for a := range t.accounts {
+			a.stoodStill = cmp.Or(a.stoodStill, t.lastBeat)
+		}
+		t.addLocked(silence, t.lastBeat)
+		t.removeLocked(silence, now)
+		t.lastBeat = now
+	}
+	return now
 }
 
 // Standstills counts the silences of this process.

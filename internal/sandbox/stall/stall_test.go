@@ -134,24 +134,6 @@ func TestCharges(t *testing.T) {
 			},
 			by{Host: LeastSilence + ms}, false,
 		},
-		"a beat that is late while the process runs is a want of cores": {
-			func(host *Tracker, _ *Meter) {
-				defer host.KeepVigil()()
-				host.Beat()
-				time.Sleep(3 * time.Second)
-				host.Beat()
-			},
-			by{CPU: 3 * time.Second}, false,
-		},
-		"until it has lasted": {
-			func(host *Tracker, _ *Meter) {
-				defer host.KeepVigil()()
-				host.Beat()
-				time.Sleep(BusySilence + 2*time.Second)
-				host.Beat()
-			},
-			by{CPU: BusySilence - Interval/2, Host: 2*time.Second + Interval/2}, true,
-		},
 		"missing beats are a stall, before the next beat comes": {
 			func(host *Tracker, _ *Meter) {
 				host.Beat()
